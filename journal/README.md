@@ -109,6 +109,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [History is mended point by point](decisions/history-is-mended-by-point.md)
 - [A client's writes keep their order](decisions/a-clients-writes-keep-their-order.md): one OPC UA connection numbers its writes, and the copy takes them in turn. *Current.*
 - [Whatever goes round the log is an override](decisions/whatever-goes-round-the-log-is-an-override.md): one id and one position in place of pins, witnesses and merges. *Current.*
+- [A stop has one identity](decisions/a-stop-has-one-identity.md): its key ties its override to its entry, and no count keeps it from the holder. *Current.*
 - [A survivor's table](decisions/a-survivors-table.md): how the log and the points carry overrides, and what was tried first. *Current.*
 
 ## Control

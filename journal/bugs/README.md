@@ -211,6 +211,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A dead survivor's setpoints go back](a-dead-survivors-setpoints-go-back.md)
 - [What control decided under a token is lost with the survivor](a-saved-start-falls-with-a-dead-survivors.md)
 - [A survivor that goes back forgets its keys](a-survivor-that-goes-back-forgets-its-keys.md)
+- [A survivor's write lost to one that it had seen](a-survivors-write-loses-to-one-that-it-saw.md)
+- [A returning majority lifted a survivor's lock-out](a-returning-majority-lifts-a-survivors-lock-out.md)
 
 ### Machinery moves when it should not
 
@@ -222,6 +224,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A reseed reopened a shut valve](a-reseed-reopens-a-shut-valve.md)
 - [A survivor shows a beaten write](a-survivor-shows-a-beaten-write.md)
 - [What a reseed kept outranked a stop that control had never had](a-reseed-outranks-an-unheard-stop.md)
+- [A survivor replayed an old setting](a-survivor-replays-an-old-setting.md)
+- [A returning majority cut a timer short](a-returning-majority-cuts-a-timer-short.md)
 - [An override that a reseed had given up opened a shut valve](a-given-up-override-opens-a-shut-valve.md)
 - [A survivor's saved stop was made twice](a-survivors-saved-stop-is-made-twice.md)
 
@@ -260,6 +264,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A survivor's saved write is said to have given way](a-saved-write-is-said-to-have-given-way.md)
 - [A grant from the safe notes no share](a-grant-from-the-safe-notes-no-share.md)
 - [A survivor blamed the age of its settings](a-survivor-blames-its-settings.md)
+- [A survivor showed a value that control lacked](a-survivor-shows-a-value-that-control-lacks.md)
+- [A beaten write was called saved](a-beaten-write-is-called-saved.md)
 - [A survivor's order is called saved](a-survivors-order-is-called-saved.md)
 - [A survivor's stop was saved without the rest of its write](a-stop-is-saved-without-its-write.md)
 
@@ -513,6 +519,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A burst of stops got 429](a-burst-of-stops-gets-429.md)
 - [A burst of unsaved stops left pumps running](a-burst-of-unsaved-stops-leaves-pumps-running.md)
 - [A saved stop outlasted a later saved write](a-saved-stop-outlasts-a-later-saved-write.md)
+- [A deaf copy drops a stop](a-deaf-copy-drops-a-stop.md)
+- [A blackout forgets an unsaved stop](a-blackout-forgets-an-unsaved-stop.md)
 - [Late orders count at an approximate start](late-orders-count-at-an-approximate-start.md)
 - [A loop with derivative but no integral action loses its bias](a-loop-with-derivative-action-loses-its-bias.md)
 - [Retuning bumps a paused loop](retuning-bumps-a-paused-loop.md)

@@ -18,6 +18,10 @@ pub struct Variable {
     pub role: Role,
     /// Whether it is to outlast a loss of memory: `RETAIN` or `PERSISTENT`.
     pub is_retained: bool,
+    /// Whether it is retained, and worked out from its own last value, as in `Batches := Batches + 1`, or is part of such a whole.
+    pub is_count: bool,
+    /// Whether it is retained, and the reading of the clock at which a standard timer began.
+    pub is_timers_start: bool,
 }
 
 /// The type of a [`Variable`].

@@ -6,7 +6,7 @@ use std::ops::Range;
 use baton_model::{
     Action, ActionId, AlarmChange, Append, Copies, Epoch, ForcePhase, Forces, GatewayId, Issued,
     KeyId, LocalTime, LogPosition, LoggedCeiling, OpenBooks, Outcome, Override, OverrideId,
-    PointId, Reply, RevisionId, Stamp, Transition, Writes,
+    PointId, Renumbering, Reply, RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,22 @@ pub struct DirectValue {
     pub is_stop: bool,
     /// When it was given, if it is an order.
     pub issued: Option<Issued>,
+}
+
+/// What a section's state has that neither the log nor a table tells.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Held {
+    /// All the clients' overrides.
+    pub overrides: Vec<(PointId, Override)>,
+    /// What it uses in place of values of a survivor's table, since another holder has driven it after those.
+    pub passed_over: Vec<(PointId, f64)>,
+}
+
+impl Held {
+    pub(crate) fn renumber(&mut self, ids: &Renumbering) {
+        self.overrides = ids.keys(std::mem::take(&mut self.overrides));
+        self.passed_over = ids.keys(std::mem::take(&mut self.passed_over));
+    }
 }
 
 /// News of the clients' keys that the log honours. Entries go by their index.
@@ -149,9 +165,9 @@ pub enum Request {
     Forces(Vec<(u32, ForcePhase)>),
     /// A survivor's control runs on these, from entries that this copy lacks. They bear their state's position.
     InUse(Writes),
-    /// These are now all the clients' overrides in this gateway's committed state. Show them, and tell the log of
-    /// those that stand and are not listed. It comes at each change, and again every few seconds while there are any.
-    Overrides(GatewayId, Vec<(PointId, Override)>),
+    /// What this gateway's committed state now has. Show it, and tell the log of the overrides that stand and are not
+    /// listed. It comes at each change, and again every few seconds while there is any.
+    Overrides(GatewayId, Held),
     /// Answers [`Notice::Revised`]. The requests that follow have the new ids.
     Revised,
     /// Control has a [`DirectWrite`]. Under a token that goes by the gateways that are being driven.
@@ -202,7 +218,7 @@ impl Request {
                     values.iter().filter_map(|it| Some((ids.point(it.0)?, it.1, it.2))).collect();
             }
             Self::InUse(writes) => *writes = ids.writes(writes),
-            Self::Overrides(_, all) => *all = ids.keys(std::mem::take(all)),
+            Self::Overrides(_, held) => held.renumber(ids),
             Self::Spent(all) => *all = ids.keys(std::mem::take(all)),
             Self::Saved(all) => *all = ids.keys(std::mem::take(all)),
             _ => {}

@@ -42,7 +42,7 @@ pub use baton_log::{
     Winners,
 };
 pub use effect::{Basis, Effect, Event, Recorded, Unsaved};
-pub use exchange::{DirectValue, DirectWrite, Notice, Request, SavedKeys, Standing};
+pub use exchange::{DirectValue, DirectWrite, Held, Notice, Request, SavedKeys, Standing};
 pub use landmarks::Landmarks;
 pub use message::Message;
 pub use positions::KnownPositions;

@@ -33,6 +33,11 @@ impl Clock {
         now.wrapping_sub(state.get(self.behind))
     }
 
+    /// Its time as the last step left it. Ask this before it advances.
+    pub fn time_after_last_step(self, scan: &Scan<'_>) -> Millis {
+        self.time(&scan.next.state, scan.now.wrapping_sub(scan.gap.as_millis() as Millis))
+    }
+
     /// Takes the last step to have left it at this time.
     pub fn go_on_from(self, scan: &mut Scan<'_>, time: Millis) {
         let last_step = scan.now.wrapping_sub(scan.gap.as_millis() as Millis);

@@ -134,7 +134,7 @@ impl ProgramBlock {
         let standing = Stop::of(scan.setting(self.stop.point));
         // That is how a plant that was made from a backup begins.
         let is_refounded = scan.is_start && standing == Some(Stop::MemoryLost);
-        if is_restart || is_refounded || recalled == Recalled::Missed {
+        if is_restart || is_refounded || recalled != Recalled::Nothing {
             scan.set(self.has_lost_memory, true);
         }
         for &(actuator, is_sound) in &self.positions {
@@ -170,6 +170,7 @@ impl ProgramBlock {
             _ if awaits_points => Err(Stop::MemoryLost),
             _ if is_lacking => self.scan(scan, moment),
             Some(stop) => Err(stop),
+            None if recalled == Recalled::LaterClock => Err(Stop::MemoryLost),
             None if self.latches && is_restart => Err(Stop::MemoryLost),
             None if self.latches && was_safe => Err(Stop::SafeState),
             None => self.scan(scan, moment),

@@ -58,8 +58,10 @@ pub enum Recalled {
     Nothing,
     /// Changes that a survivor had missed.
     Missed,
-    /// Another past, so the rest of the program has started again from its initial values.
+    /// Another past than the program has had.
     Everything,
+    /// A number that a survivor had missed may be a reading of a later clock. So the program has started again, and must say so.
+    LaterClock,
 }
 
 /// Every program has one, so that a revision which drops `RETAIN` empties its bookmark.
@@ -123,31 +125,62 @@ impl Retained {
         }
         scan.set(self.is_half_restored, saved.origin != Origin::Own);
         scan.set(self.is_unsaved, false);
-        // Such a state has another clock, by which none of its timers may go on. Nor did its counts begin from the saved ones.
-        let is_afresh = number == 0 || saved.origin != Origin::Own;
-        let mut kept = if is_afresh { memory.code.initial() } else { running.clone() };
-        self.packing.unpack(&mut kept, &saved.variables);
-        let mut has_taken_a_number = false;
+        // That of a state which has had no bookmark did not begin from the saved one.
+        let (is_restored, is_afresh) = (saved.origin != Origin::Own, number == 0);
+        let lead = saved.time.wrapping_sub(clock.time_after_last_step(scan)) as i64;
+        let (initial, reads_the_clock) = (memory.code.initial(), memory.code.reads_the_clock());
+        let mut taken = initial.clone();
+        if !is_restored && !is_afresh {
+            taken.clone_from(&running);
+        }
+        self.packing.unpack(&mut taken, &saved.variables);
+
+        let (mut own, mut may_take_a_reading) = (Vec::new(), false);
         for (position, variable) in self.packing.variables().enumerate() {
             let (word, bit) = self.bit_of(position);
-            let own = variable.pack(&running);
-            if scan.get(word) & bit != 0 && (!is_afresh || is_a_flag(variable)) {
-                variable.unpack(&mut kept, &own);
+            let (ours, theirs) = (variable.pack(&running), variable.pack(&taken));
+            // What has been counted from nothing must not replace a total.
+            let is_total = is_afresh && adds_up(variable) && theirs != variable.pack(&initial);
+            let stands = if is_restored { is_a_flag(variable) } else { !is_total };
+            if scan.get(word) & bit != 0 && stands {
+                own.push(variable);
+            } else if ours != theirs && !is_a_flag(variable) {
+                may_take_a_reading |= !variable.is_count && !variable.is_timers_start;
             }
-            has_taken_a_number |= !is_a_flag(variable) && variable.pack(&kept) != own;
+        }
+        let recalled = if is_restored || is_afresh && (scan.is_start || reads_the_clock) {
+            Recalled::Everything
+        } else if reads_the_clock && may_take_a_reading && lead > 0 {
+            Recalled::LaterClock
+        } else {
+            Recalled::Missed
+        };
+
+        // No clock moves under a running program. Either that starts again, or the saved timers come over to its clock.
+        let starts_again = recalled != Recalled::Missed;
+        let mut kept = if starts_again { initial } else { running.clone() };
+        for variable in self.packing.variables() {
+            let is_own = own.iter().any(|it| it.offset == variable.offset);
+            variable.unpack(&mut kept, &variable.pack(if is_own { &running } else { &taken }));
+            let at = variable.offset as usize;
+            // A timer that both have may have run on for longer here.
+            let has_other_clock = match is_own {
+                true => starts_again,
+                false => !starts_again && (lead > 0 || is_afresh || taken[at] != running[at]),
+            };
+            if variable.is_timers_start && has_other_clock {
+                kept[at] =
+                    kept[at].wrapping_add_signed(if is_own { lead } else { lead.wrapping_neg() });
+            }
         }
         memory.store(&mut scan.next.state, &kept);
-        // That may be a reading of the saved clock, which must not lie in the future.
-        let is_behind = has_taken_a_number && clock.time(&scan.next.state, scan.now) < saved.time;
-        if is_afresh || is_behind {
+        if starts_again {
             clock.go_on_from(scan, saved.time);
         }
-        if is_afresh {
-            Recalled::Everything
-        } else if kept != running {
-            Recalled::Missed
-        } else {
-            Recalled::Nothing
+        match recalled {
+            Recalled::Missed if is_afresh => Recalled::Everything,
+            Recalled::Missed if kept == running => Recalled::Nothing,
+            _ => recalled,
         }
     }
 
@@ -328,6 +361,11 @@ fn packing_of(program: &Program) -> Packing {
 
 fn is_a_flag(variable: &baton_logic::Variable) -> bool {
     matches!(variable.kind, Kind::Scalar(Scalar::Bool) | Kind::Enumeration(_))
+}
+
+/// Whether it may hold what has built up over the program's whole past.
+fn adds_up(variable: &baton_logic::Variable) -> bool {
+    variable.is_count || variable.kind == Kind::Scalar(Scalar::Time)
 }
 
 /// A time does not count, since a timer changes it all along.

@@ -50,6 +50,22 @@ impl Settings {
         (held.kind == OverrideKind::Stop && held.stands(&self.marks_of(slot))).then_some(held.id)
     }
 
+    /// The values in `state` of the points for which this copy has another in its table, and must not give that.
+    pub fn passed_over(&self, section: &Section, state: &State) -> Vec<(PointId, f64)> {
+        let (reader, mut used) = (Reader::new(self, section, state), Vec::new());
+        for (&index, own) in &self.overrides {
+            let (point, slot) = section.settings[index as usize];
+            let value = slot.get(state).value;
+            let differs = own
+                .last()
+                .is_some_and(|(it, _)| it.value != value && it.stands(&self.marks_of(slot)));
+            if differs && reader.offer(slot).is_none() {
+                used.push((point, value));
+            }
+        }
+        used
+    }
+
     /// Whether the log, or else a survivor's table, has this reply of control's.
     pub(super) fn has_reply(&self, slot: Slot, held: Held) -> bool {
         let marks = self.marks_of(slot);

@@ -137,6 +137,77 @@ fn a_returning_majority_keeps_what_a_survivor_has_changed_and_brings_what_it_mis
 }
 
 #[test]
+fn what_a_survivor_with_an_empty_disk_has_changed_stands_but_replaces_no_total() {
+    for (kind, first) in [("INT", 0), ("INT", 1), ("REAL", 1), ("DWORD", 1)] {
+        let declared = format!("Locked : {kind}");
+        let code =
+            format!("IF RESET THEN Locked := {first}; END_IF; IF HIGH THEN Locked := 7; END_IF;");
+        let edits = [
+            ("Locked : BOOL", &*declared),
+            ("Locked := (Locked OR HIGH) AND NOT RESET;", &code),
+            ("NOT Locked", "Locked <> 7"),
+        ];
+        let mut rig = Rig::of(parse(&edits).unwrap());
+        pulse(&mut rig, "U-RESET");
+        rig.run(30.0);
+        survive(&mut rig, OpenBooks::default(), |rig| pulse(rig, "U-HIGH"));
+        assert_eq!((rig.output("U-FEED"), rig.get("U-P.Service.Q")), (0.0, 1.0), "{kind}");
+        assert!(rig.get("U-P.Scans") >= 300.0);
+        black_out(&mut rig);
+        assert_eq!(rig.get("U-P.Locked"), 7.0);
+    }
+}
+
+/// A survivor has missed a count, the start of a retained timer, and 40 s. It is 3 s into a feed of 10 s.
+fn feeding_as_the_majority_returns(has_any_bookmark: bool, more: &str) -> Rig {
+    let code = format!(
+        "IF HIGH THEN Scans := Scans + 1; Locked := TRUE; {more} END_IF;
+         IF RESET THEN FEED := TRUE; END_IF; Feed_time(FEED, T#10s); FEED := FEED AND NOT Feed_time.Q;"
+    );
+    let edits = [
+        ("Scans := Scans + 1;", ""),
+        ("Locked := (Locked OR HIGH) AND NOT RESET;", ""),
+        ("FEED := NOT Locked;", &code),
+        ("Service : TON", "Service : TON; Began : TIME"),
+        ("Plain : DINT", "Plain : DINT; Feed_time : TON"),
+        ("Service(TRUE", "Service(Locked"),
+    ];
+    let mut rig = Rig::of(parse(&edits).unwrap());
+    rig.run(3.0);
+    let stale = if has_any_bookmark { rig.books.clone() } else { OpenBooks::default() };
+    rig.run(35.0);
+    pulse(&mut rig, "U-HIGH");
+    rig.run(5.0);
+    survive(&mut rig, stale, |rig| {
+        pulse(rig, "U-RESET");
+        rig.run(0.8);
+    });
+    assert_eq!(rig.get("U-P.Scans"), 1.0);
+    rig
+}
+
+#[test]
+fn a_returning_majority_cuts_no_timer_short_and_a_saved_one_goes_on_from_its_count() {
+    for has_any_bookmark in [true, false] {
+        let mut rig = feeding_as_the_majority_returns(has_any_bookmark, "");
+        rig.run(6.5);
+        assert_eq!(rig.output("U-FEED"), 100.0);
+        rig.run(1.0);
+        assert_eq!(rig.output("U-FEED"), 0.0);
+        rig.run(4.0);
+        assert_eq!(rig.get("U-P.Service.Q"), 0.0);
+        rig.run(3.5);
+        assert_eq!(rig.get("U-P.Service.Q"), 1.0);
+    }
+}
+
+#[test]
+fn a_program_that_may_have_missed_its_own_reading_of_the_clock_stops_and_says_so() {
+    let rig = feeding_as_the_majority_returns(true, "Began := TIME();");
+    assert!(rig.output("U-FEED") == 0.0 && rig.get("U-P-FAULT.CODE") != 0.0);
+}
+
+#[test]
 fn a_count_that_a_stale_survivor_has_moved_gets_what_that_had_missed() {
     let mut rig = rig();
     rig.run(3.0);

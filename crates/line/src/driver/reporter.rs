@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::{Section, State};
-use baton_model::{Append, LocalTime, Override, OverrideId, PointId};
+use baton_model::{Append, LocalTime, OverrideId, PointId};
+use baton_points::Held;
 
 /// How long a reply may go unsaved before it is made again.
 pub(super) const REPEAT_AFTER: Duration = Duration::from_secs(2);
@@ -18,7 +19,7 @@ pub(super) struct Reporter {
     replied: Vec<(PointId, f64, OverrideId)>,
     repeats_at: LocalTime,
     /// The clients' overrides that we last told of, and when to do so again.
-    overrides: Option<(Vec<(PointId, Override)>, LocalTime)>,
+    overrides: Option<(Held, LocalTime)>,
     /// By book: the last line that we have asked to have saved, and when to ask again.
     appended: BTreeMap<String, (Option<u64>, LocalTime)>,
 }
@@ -53,20 +54,16 @@ impl Reporter {
         unsaved
     }
 
-    /// All of a state's overrides, if they have changed, or have stood for long.
-    pub fn overrides(
-        &mut self,
-        now: LocalTime,
-        all: Vec<(PointId, Override)>,
-    ) -> Option<Vec<(PointId, Override)>> {
+    /// What a state holds, if that has changed, or has stood for long.
+    pub fn overrides(&mut self, now: LocalTime, held: Held) -> Option<Held> {
         if let Some((told, repeats_at)) = &self.overrides
-            && *told == all
-            && (all.is_empty() || now < *repeats_at)
+            && *told == held
+            && (held == Held::default() || now < *repeats_at)
         {
             return None;
         }
-        self.overrides = Some((all.clone(), now + REPEAT_AFTER));
-        Some(all)
+        self.overrides = Some((held.clone(), now + REPEAT_AFTER));
+        Some(held)
     }
 
     /// Those of the `unsaved` values that are new, and now and then all.

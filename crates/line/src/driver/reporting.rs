@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_model::{Epoch, GatewayId, LocalTime, Reply, Timing, Writes};
-use baton_points::Request;
+use baton_points::{Held, Request};
 
 use super::Driver;
 use super::lineage::Named;
@@ -25,7 +25,10 @@ impl Driver {
         let voided = values.iter().flat_map(|&(point, value, _)| halts.voids(point, value));
         let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
         let seen = section.position(state).unwrap_or_default();
-        let overrides = reporter.overrides(now, section.overrides(state));
+        let passed_over =
+            if epoch.is_token() { settings.passed_over(section, state) } else { Vec::new() };
+        let overrides =
+            reporter.overrides(now, Held { overrides: section.overrides(state), passed_over });
         let lines = reporter.lines(now, section.unsaved_lines(state, time_of_day));
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.missed(section, state));

@@ -13,7 +13,7 @@ use crate::peers::Life;
 use crate::quorum::{Standing, Voter};
 use crate::timer::{Repeat, Sending};
 use crate::writes::Moment;
-use crate::{Mark, Trust, View};
+use crate::{LONGEST_WAIT, Mark, Trust, View};
 
 /// So many runs of entries wait for an earlier one that they overtook. That is twice the widest window.
 const MOST_EARLY: usize = 256;
@@ -76,6 +76,17 @@ struct Canvass {
     asked_all_at: LocalTime,
     supporters: Vec<(Voter, View)>,
     repeat: Repeat,
+}
+
+impl super::Replica {
+    /// Whether a copy in reach has committed entries that we lack.
+    pub fn is_behind_a_peer(&self) -> bool {
+        let Node { peers, history, .. } = &self.node;
+        peers.others().any(|copy| {
+            peers.heard_at(copy).is_some_and(|at| self.node.now() - at < LONGEST_WAIT)
+                && peers.news(copy).committed.position > history.tip().position
+        })
+    }
 }
 
 impl Follower {

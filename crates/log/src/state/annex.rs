@@ -13,7 +13,7 @@ use super::keys::Keys;
 use super::lost_merges::LostMerges;
 use super::merges::EnteredSlips;
 use super::operands::Operands;
-use super::overrides::{Overridden, PastInFormat9};
+use super::overrides::{Beaten, Overridden, PastInFormat9};
 use super::renewals::Renewals;
 use super::spent::SpentKeys;
 use crate::{Position, Register};
@@ -34,6 +34,7 @@ pub(super) struct Annex {
     pub fitted: u64,
     pub overridden: Overridden,
     pub operands: Operands,
+    pub beaten: Beaten,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +61,7 @@ enum Part {
     OverriddenInFormat9(BTreeMap<Register, PastInFormat9>),
     Operands(Operands),
     Overridden(Overridden),
+    Beaten(Beaten),
 }
 
 impl From<Annex> for Stored {
@@ -76,6 +78,7 @@ impl From<Annex> for Stored {
             fitted,
             overridden,
             operands,
+            beaten,
         }: Annex,
     ) -> Self {
         let parts = [
@@ -89,6 +92,7 @@ impl From<Annex> for Stored {
             (fitted > 0).then_some(Part::Fitted(fitted)),
             (!overridden.is_empty()).then_some(Part::Overridden(overridden)),
             (!operands.is_empty()).then_some(Part::Operands(operands)),
+            (beaten.len() > 0).then_some(Part::Beaten(beaten)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -119,6 +123,7 @@ impl From<Stored> for Annex {
                 }
                 Part::Overridden(overridden) => annex.overridden = overridden,
                 Part::Operands(operands) => annex.operands = operands,
+                Part::Beaten(beaten) => annex.beaten = beaten,
                 Part::Slips(slips) => annex.slips = slips,
                 Part::Renewals(renewals) => annex.renewals = renewals,
             }

@@ -44,6 +44,13 @@ impl<'a> Compiler<'a> {
                         .mistakes
                         .note(at, format!("{problem}; use WHILE, or loop over a copy"));
                 }
+                if depends_on(value, target) {
+                    self.body.uses.counts.insert(place.root);
+                }
+                let is_standard = self.body.at.file == self.sources.len();
+                if is_standard && matches!(&value.form, Form::Call(it) if it.arguments.is_empty()) {
+                    self.body.uses.start = Some(place.root);
+                }
                 self.body.call_that_gives_units = seconds::call_that_gives_units(value);
                 let value = self.value_of(value, &place.ty)?;
                 // An instance that is given another's outputs need not be called.

@@ -16,6 +16,15 @@ pub struct Table {
     pub given_reals: Vec<GivenReal>,
 }
 
+/// What is needed to list one declared variable, and its parts.
+#[derive(Clone, Copy)]
+struct Listed<'a> {
+    uses: &'a [uses::Uses],
+    root: Address,
+    role: Role,
+    is_retained: bool,
+}
+
 impl Compiler<'_> {
     pub fn table(&mut self, main: &Rc<Unit>) -> Checked<Table> {
         let written = self.queue[main.number].1;
@@ -37,8 +46,13 @@ impl Compiler<'_> {
             }
             // An input is a written point, which is saved anyway.
             let is_retained = field.is_retained == Some(true) && role != Role::Input;
-            table.list(&field.name, ty, field.offset, role, is_retained);
             let at = main.frame + field.offset;
+            table.list(
+                &field.name,
+                ty,
+                field.offset,
+                Listed { uses: &self.uses, root: at, role, is_retained },
+            );
             if let Some(&mark) = self.marks.get(&at) {
                 table.marks.insert(field.offset, mark);
                 if let Type::Scalar(scalar @ (Scalar::Real | Scalar::Lreal)) = *ty {
@@ -53,7 +67,13 @@ impl Compiler<'_> {
         }
         for KeptGlobal { name, place, is_retained } in &self.kept_globals {
             let offset = table.keep(place.at, &place.ty);
-            table.list(name, &place.ty, offset, Role::Inner, *is_retained);
+            let (uses, root, is_retained) = (&self.uses, place.root, *is_retained);
+            table.list(
+                name,
+                &place.ty,
+                offset,
+                Listed { uses, root, role: Role::Inner, is_retained },
+            );
         }
         Ok(table)
     }
@@ -67,7 +87,8 @@ impl Table {
         offset as u32
     }
 
-    fn list(&mut self, name: &str, ty: &Type, offset: u32, role: Role, is_retained: bool) {
+    fn list(&mut self, name: &str, ty: &Type, offset: u32, whole: Listed<'_>) {
+        let Listed { uses, root, role, is_retained } = whole;
         let kind = match ty {
             Type::Scalar(scalar) => Kind::Scalar(*scalar),
             Type::Enumeration(members) => Kind::Enumeration(members.clone()),
@@ -76,7 +97,7 @@ impl Table {
                 for position in 0..u32::from(array.count) {
                     let name = format!("{name}[{}]", i64::from(array.low) + i64::from(position));
                     let offset = offset + position * u32::from(array.stride);
-                    self.list(&name, &array.element, offset, Role::Inner, is_retained);
+                    self.list(&name, &array.element, offset, Listed { role: Role::Inner, ..whole });
                 }
                 return;
             }
@@ -84,17 +105,31 @@ impl Table {
                 for (field, inner) in ty.fields().filter_map(|it| Some((it, it.ty.as_ref()?))) {
                     let is_hidden = matches!(ty, Type::Block(_)) && field.class != Class::Output;
                     let role = if is_hidden { Role::Inner } else { role };
+                    // An instance runs in its block's frame.
+                    let root =
+                        if let Type::Block(unit) = ty { unit.frame + field.offset } else { root };
+                    let is_retained = field.is_retained.unwrap_or(is_retained);
+                    let part = Listed { uses, root, role, is_retained };
                     self.list(
                         &format!("{name}.{}", field.name),
                         inner,
                         offset + field.offset,
-                        role,
-                        field.is_retained.unwrap_or(is_retained),
+                        part,
                     );
                 }
                 return;
             }
         };
-        self.variables.push(Variable { name: name.into(), kind, offset, role, is_retained });
+        let is_count = is_retained && uses.iter().any(|it| it.counts.contains(&root));
+        let is_timers_start = is_retained && uses.iter().any(|it| it.start == Some(root));
+        self.variables.push(Variable {
+            name: name.into(),
+            kind,
+            offset,
+            role,
+            is_retained,
+            is_count,
+            is_timers_start,
+        });
     }
 }

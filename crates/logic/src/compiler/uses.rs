@@ -12,6 +12,10 @@ use crate::{Origin, OwnVariable};
 pub struct Uses {
     pub read: HashSet<Address>,
     pub assigned: HashSet<Address>,
+    /// Those that it assigns from their own values.
+    pub counts: HashSet<Address>,
+    /// The one in which a standard timer keeps its start.
+    pub start: Option<Address>,
     /// The instances that it calls, or passes on to be called.
     pub called: HashSet<Address>,
     pub named_members: Vec<NamedMember>,

@@ -12,7 +12,7 @@ use baton_model::{
 use super::context::Context;
 use super::{Replica, control, spent};
 use crate::registers::Purpose;
-use crate::{DirectValue, MAX_BATCH, Notice, Position};
+use crate::{DirectValue, Held, MAX_BATCH, Notice, Position};
 
 /// The driving side repeats what its states hold sooner than this, for as long as it drives.
 const HELD_LASTS: Duration = Duration::from_secs(5);
@@ -25,8 +25,8 @@ const MOST_REPORTED: usize = 1_000;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Overrides {
-    /// The clients' overrides in each section that we drive, and when we heard that.
-    held: BTreeMap<GatewayId, (LocalTime, Vec<(PointId, Override)>)>,
+    /// What is held in each section that we drive, and when we heard that.
+    held: BTreeMap<GatewayId, (LocalTime, Held)>,
     /// Since when the log has had to be told of those.
     owed_since: Option<LocalTime>,
     in_flight: Option<baton_log::Ticket>,
@@ -114,18 +114,13 @@ impl Overrides {
         &self.listed
     }
 
-    pub fn note_held(
-        &mut self,
-        cx: &mut Context,
-        gateway: GatewayId,
-        all: Vec<(PointId, Override)>,
-    ) {
-        for &(point, it) in &all {
+    pub fn note_held(&mut self, cx: &mut Context, gateway: GatewayId, held: Held) {
+        for &(point, it) in &held.overrides {
             if cx.is_surviving() && it.id.epoch < self.token_epoch {
                 cx.log.inherit(cx.now, reported(cx, point, it));
             }
         }
-        self.held.insert(gateway, (cx.now.local, all));
+        self.held.insert(gateway, (cx.now.local, held));
         self.owed_since.get_or_insert(cx.now.local);
         self.current_to = None;
     }
@@ -200,8 +195,8 @@ impl Overrides {
     }
 
     pub fn renumber(&mut self, ids: &Renumbering) {
-        for (_, all) in self.held.values_mut() {
-            *all = ids.keys(std::mem::take(all));
+        for (_, held) in self.held.values_mut() {
+            held.renumber(ids);
         }
         self.saved = ids.keys(std::mem::take(&mut self.saved));
         self.missed = ids.keys(std::mem::take(&mut self.missed));
@@ -227,7 +222,7 @@ impl Overrides {
     /// Of each point, the foremost that a section holds and the log leaves standing.
     fn standing(&self, cx: &Context) -> BTreeMap<PointId, Override> {
         let mut standing = BTreeMap::new();
-        for &(point, held) in self.held.values().flat_map(|(_, all)| all) {
+        for &(point, held) in self.held.values().flat_map(|(_, held)| &held.overrides) {
             if held.stands(&cx.marks(point)) && self.saved.get(&point) < Some(&held.id) {
                 keep_foremost(&mut standing, point, held);
             }
@@ -380,6 +375,9 @@ impl Overrides {
         }
         let mut used = BTreeMap::from_iter(entries.iter().map(|(&point, it)| (point, it.value)));
         used.extend(overrides.iter().map(|(&point, it)| (point, it.value)));
+        if cx.is_surviving() {
+            used.extend(self.held.values().flat_map(|(_, held)| held.passed_over.iter().copied()));
+        }
         used.retain(|&point, value| {
             *value != whole.get(&point).map_or(cx.cell(point).value, |it| it.value)
         });
@@ -388,9 +386,14 @@ impl Overrides {
 
     fn follow_uncommitted(&mut self, cx: &mut Context) {
         let extent = (cx.log.status().committed, cx.log.last_in_doubt());
-        if self.extent.replace(extent) == Some(extent) {
+        // Entries that are only the first of those that we have missed may have values that later ones replace.
+        let is_known = |(committed, last): (Position, Position)| {
+            committed == extent.0 && (last == extent.1 || cx.log.is_behind_a_peer())
+        };
+        if self.extent.is_some_and(is_known) {
             return;
         }
+        self.extent = Some(extent);
         self.uncommitted = cx.uncommitted();
         self.current_to = None;
         let mut settings =

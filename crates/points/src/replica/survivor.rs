@@ -105,7 +105,7 @@ impl Survivor {
         }
         let (ticket, stage) = (cx.ticket(), Stage::Probing { saves: cx.log.saves(), until });
         let mut pending = Pending::new(cx, values, key, stage);
-        pending.write.after = pending.write.after.max(self.follows);
+        pending.write.after = pending.write.after.max(self.follows).max(furthest_base(cx));
         pending.write.deadline = halts::last_moment(cx, deadline);
         self.pending.push(Pending { note, tickets: vec![ticket], ..pending });
         Ok(ticket)
@@ -394,6 +394,12 @@ impl Pending {
             cx.effects.push(Effect::Written(ticket, result));
         }
     }
+}
+
+/// Our table has values that follow entries which only a gateway's state had, and that may be gone by now.
+fn furthest_base(cx: &Context) -> LogPosition {
+    let table = cx.log.table();
+    table.values().chain(table.inherited()).map(|it| it.get().base).max().unwrap_or_default()
 }
 
 fn kept(cx: &Context, direct: &DirectValue, id: OverrideId, base: LogPosition) -> Reported {

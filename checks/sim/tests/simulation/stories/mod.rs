@@ -116,6 +116,7 @@ mod returning;
 mod survivors;
 mod survivors_last_entries;
 mod survivors_that_follow;
+mod survivors_values;
 mod survivors_versions;
 mod survivors_writes_in_order;
 mod two_bad_disks;

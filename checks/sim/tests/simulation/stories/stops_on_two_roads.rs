@@ -1,5 +1,6 @@
 //! A stop goes to the log, and round it once it is overdue. It acts once and in time, and no number of others keeps it out.
 
+use baton_known::still_fails;
 use baton_points::{Error, Standing, Write};
 use baton_sim::{Answer, CallId, STATION};
 
@@ -217,4 +218,29 @@ fn an_override_that_a_reseed_has_given_up_does_not_come_back_with_a_copy_that_mi
     story.wait(2_000);
     assert_eq!((story.holder(), story.is_open()), (Some(B), false));
     story.assert_in_use(&[A, B, C], HAND, 0.0);
+}
+
+#[test]
+fn a_stop_at_a_copy_that_hears_nobody_is_carried_out() {
+    let mut story = running();
+    story.cut(&[A, B, G1, G2], &[C]);
+    story.wait(10_000);
+    answer_to(&mut story, C, &[STOP]);
+    story.wait(1_000);
+    still_fails("a-deaf-copy-drops-a-stop", "runs on", || assert!(!runs(&mut story), "it runs on"));
+}
+
+#[test]
+fn a_stop_that_was_carried_out_and_not_saved_outlasts_a_blackout() {
+    let mut story = open_and_running();
+    let cut = story.part(&[A, B, C], &[A, B, C]);
+    story.wait(1_500);
+    assert_eq!(answer_to(&mut story, A, &[SHUT]), Answer::Failed(Error::HaltedUnsaved));
+    story.wait(3_000);
+    story.restart(&[A, B, C, G1, G2]);
+    story.heal(cut);
+    story.wait(8_000);
+    still_fails("a-blackout-forgets-an-unsaved-stop", "has opened", || {
+        assert!(!story.is_open(), "the valve has opened again");
+    });
 }

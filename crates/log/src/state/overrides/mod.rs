@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::stored::PastInFormat9;
 use self::stored::StoredOverride;
+use super::keys::expire_as_keys;
 use super::orders::Halt;
+use super::recent::Recent;
 use super::{Cell, Change, Refusal, Reply, State, Terms, Verdict};
 use crate::{Key, Position, Register, Version};
 
@@ -42,6 +44,9 @@ pub struct Reported {
     /// The last stop that it has replaced in a table. A gateway that was away must still get that.
     passed: Option<StoredOverride>,
 }
+
+/// The writes of survivors' tables that have given way, each with a register where it did. Their keys may come in later entries.
+pub(super) type Beaten = Recent<OverrideId, Register>;
 
 /// By register, for those that have ever had an override.
 pub(super) type Overridden = BTreeMap<Register, Past>;
@@ -190,6 +195,10 @@ impl State {
         }
         if report.is_table {
             self.keep_replaced_above(report, change);
+            expire_as_keys(&mut self.annex.beaten, self.time);
+            for (id, register) in beaten {
+                self.annex.beaten.insert(self.time, id, register);
+            }
         }
         for &(register, key) in &report.spent {
             let stop = self.saved_override(register).filter(|it| it.kind == OverrideKind::Stop);
@@ -197,7 +206,7 @@ impl State {
             self.note_spent(key, register, saved.map(|(stop, position)| (stop.value, position)));
         }
         for (key, id, version) in &report.keys {
-            let refusal = beaten.get(id).copied().map(Refusal::Beaten);
+            let refusal = self.annex.beaten.get(id).copied().map(Refusal::Beaten);
             if self.verdict_under(key).is_none() {
                 self.remember_key(
                     key,

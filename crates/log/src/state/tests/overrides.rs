@@ -201,6 +201,24 @@ fn the_repeat_of_a_survivors_write_changes_nothing_and_learns_whether_it_was_bea
     assert_eq!(log.shown(), (2.0, None));
 }
 
+#[test]
+fn a_write_is_known_to_be_beaten_though_its_key_comes_in_a_later_entry() {
+    let (mut log, mut table, first) = (running(), Table::default(), keyed("x", 5.0));
+    let told = |request: &Request| Some((request.key.clone()?, Version::INITIAL));
+    table.keep(1, vec![of_x(log.made(1, 1, 5.0, OverrideKind::Setting))], told(&first));
+    for count in 2..3_000 {
+        let of_y = Reported::new("y".into(), log.made(1, count, 6.0, OverrideKind::Setting));
+        table.keep(1, vec![of_y], told(&keyed(count.to_string(), 6.0)));
+    }
+    log.apply(write(&[(X, 2.0)], &[]));
+    while !table.is_empty() {
+        log.land(&table);
+        table.forget(&table.report());
+    }
+    assert_eq!(log.apply(first).0.refusal, Some(Refusal::Beaten(X)));
+    assert_eq!(log.apply(keyed("2", 6.0)).0.refusal, None);
+}
+
 /// Clients, a holder that changes and lags, and reports and tables that land late or twice. Values are numbered as
 /// their writes begin, and a stop's is negative.
 #[test]

@@ -11,7 +11,13 @@ impl Trio {
         self.last_id.count += 1;
         let base = self.copies[at].replica.cx.log.status().committed.into();
         let it = Override { id: self.last_id, value, base, kind };
-        self.request(at, Request::Overrides(G1, vec![(point, it)]));
+        self.request(
+            at,
+            Request::Overrides(
+                G1,
+                crate::Held { overrides: vec![(point, it)], passed_over: Vec::new() },
+            ),
+        );
         it
     }
 
