@@ -803,6 +803,9 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [Many kettles lost an ended batch, and their lots](many-kettles-lose-an-ended-batch.md)
 - [Many holds erased a batch's beginning](many-holds-erase-a-batchs-beginning.md)
 - [Repeated holds erased a survivor's record](repeated-holds-erase-a-survivors-record.md)
+- [A hold or an abort after an outage recorded too little](an-abort-in-an-outage-records-too-little.md)
+- [The table gave an answer to the wrong run](the-table-gives-an-answer-to-the-wrong-run.md)
+- [A hold's phase took over a step's row](a-holds-phase-takes-over-a-steps-row.md)
 
 ### An answer is wrong
 

@@ -1,6 +1,7 @@
 //! An ended batch outlives every copy, is in a backup, and can be compared with others.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crate::amounts::{completed, plant, put_line};
 use crate::batches::{KETTLE, put_kettle};
@@ -149,4 +150,41 @@ fn the_console_replaces_no_formula_that_it_has_not_shown_and_drops_nothing_that_
         put_kettle(site);
         format!("--from {KETTLE}")
     });
+}
+
+#[test]
+fn a_heavy_batch_leaves_the_log_once_it_is_archived_and_keeps_its_lot() {
+    let site = Site::new();
+    put_line(&site);
+    let outputs = Vec::from_iter((0..11).map(|at| format!("O{at:031}"))).join(", ");
+    let phase = fs::read_to_string(site.path("t.st")).unwrap();
+    let reporting = format!("VAR_OUTPUT {outputs} : REAL; END_VAR Report := TRUE; IF State");
+    fs::write(site.path("t.st"), phase.replace("IF State", &reporting)).unwrap();
+    site.ok("init plant --from line.toml");
+    let plant = Plant::run(site);
+    plant.site.ok("set T-WAIT=1");
+    plant.site.ok("batch start R --lot L1");
+    plant.site.wait_for_row("batch record", &["no more alarms"]);
+    plant.site.ok("set T-WAIT=0");
+    completed(&plant, 1);
+    plant.site.ok("batch start R --lot L2");
+    completed(&plant, 2);
+    let files = ["a", "b", "c"].map(|copy| kept(&plant, copy, 2).remove(0));
+    assert_eq!(completed(&plant, 1).batch.lot.as_deref(), Some("L1"));
+
+    // Until it has left the log, its files are made again from there. It cannot leave while they keep being damaged.
+    let mut damaged_at = Instant::now();
+    eventually(|| {
+        if damaged_at.elapsed() > Duration::from_secs(5) {
+            for file in &files {
+                fs::write(file, "damaged").unwrap();
+            }
+            damaged_at = Instant::now();
+        }
+        match block_on(plant.client("a").batch_record("T", 1)) {
+            Ok(_) => Err("the log to give it up".to_owned()),
+            Err(_) => Ok(()),
+        }
+    });
+    assert_eq!(completed(&plant, 2).batch.lot.as_deref(), Some("L2"));
 }

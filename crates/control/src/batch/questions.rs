@@ -39,7 +39,8 @@ impl BatchBlock {
     }
 
     pub(super) fn enter_report(&self, scan: &mut Scan<'_>, block: &PhaseBlock) {
-        let outputs = block.progress(scan);
+        let is_stale = block.may_be_stale(scan);
+        let outputs = if is_stale { block.clock.interval(scan) } else { block.progress(scan) };
         self.enter(scan, &Entry::Report { phase: block.name.clone(), outputs });
     }
 

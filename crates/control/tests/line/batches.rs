@@ -837,3 +837,29 @@ fn a_batch_whose_record_is_full_can_only_be_ended() {
     rig.order("K-BATCH.ABORT", 1.0, 3.0);
     assert_eq!(rig.batch_state(), Aborted);
 }
+
+/// The charge in the record's last line about that phase.
+fn recorded_charge(rig: &Rig) -> Option<f64> {
+    let last = rig.record().into_iter().rfind(|(_, entry)| entry.phase() == Some("CHARGE"))?;
+    let (Entry::Phase { outputs, .. } | Entry::Report { outputs, .. }) = last.1 else { panic!() };
+    outputs.into_iter().find(|(name, _)| name == "Charged").map(|(_, kg)| kg)
+}
+
+#[test]
+fn a_charge_that_went_on_unseen_is_recorded_from_a_new_reading_or_not_at_all() {
+    for (is_a_blackout, is_aborted) in [(true, false), (false, false), (false, true)] {
+        for (reading, charge) in [(140.0, Some(40.0)), (f32::NAN, None)] {
+            let mut rig = charging();
+            rig.power_off_gateways(4.0);
+            rig.force("K-KG", reading);
+            if is_a_blackout {
+                rig.restart();
+            }
+            rig.order("K-BATCH.ABORT", is_aborted.into(), 4.0);
+            assert_eq!(recorded_charge(&rig), charge, "{is_a_blackout} {is_aborted}");
+            rig.force("K-KG", 140.0);
+            rig.run(1.0);
+            assert_eq!(recorded_charge(&rig), if is_aborted { charge } else { Some(40.0) });
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! Ended batches side by side.
 
-use baton_api::{BatchRecord, ComparedBatch, Comparison, ComparisonQuery, Figure};
+use baton_api::{BatchRecord, BatchStep, ComparedBatch, Comparison, ComparisonQuery, Figure};
 use baton_files::batch_archive::BatchId;
 
 use super::kept::MOST_READ;
@@ -85,10 +85,23 @@ fn figures(record @ BatchRecord { batch, lines, .. }: &BatchRecord) -> Vec<Figur
     }
     for line in lines.iter().filter(|line| line.kind == "answered") {
         if let (Some(step), Some(name)) = (&line.step, &line.name) {
-            add(format!("{step}.{name}"), line.value);
+            add(format!("{}.{name}", run_at(&batch.steps, step, line.unix_ms)), line.value);
         }
     }
     all
+}
+
+/// The present name of the run of a step that was under way at some time. An earlier run has got a number since.
+fn run_at<'a>(rows: &'a [BatchStep], step: &'a str, unix_ms: Option<u64>) -> &'a str {
+    let is_a_run = |row: &&BatchStep| {
+        let number = row.name.strip_prefix(step).and_then(|rest| rest.strip_prefix('.'));
+        row.name == step || number.is_some_and(|it| it.parse::<u32>().is_ok())
+    };
+    let begun = rows
+        .iter()
+        .filter(is_a_run)
+        .filter(|row| row.began_ms.is_some() && row.began_ms <= unix_ms);
+    begun.max_by_key(|row| row.began_ms).map_or(step, |row| &row.name)
 }
 
 fn seconds_between(from_ms: Option<u64>, to_ms: Option<u64>) -> Option<f64> {
@@ -104,4 +117,21 @@ fn seconds_held(record: &BatchRecord) -> Option<f64> {
         }
     }
     record.is_whole.then_some(total_ms as f64 / 1000.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_stays_with_the_run_that_asked_for_it() {
+        let row = |(name, at): (&str, u64)| BatchStep {
+            name: name.into(),
+            began_ms: Some(at),
+            ..BatchStep::default()
+        };
+        let rows = [("UREA.1", 10), ("UREA.hand1", 12), ("UREA", 20)].map(row);
+        let runs = [Some(15), Some(25), None].map(|at| run_at(&rows, "UREA", at));
+        assert_eq!(runs, ["UREA.1", "UREA", "UREA"]);
+    }
 }

@@ -139,7 +139,7 @@ impl Saved<'_> {
         let is_whole = matches!(self.lines.first(), Some((_, Entry::Begun { .. })))
             && self.lines.windows(2).all(|it| it[0].0.number + 1 == it[1].0.number);
         let (mut batch, mut lines) = (Batch::default(), Vec::new());
-        let (mut steps, mut last) = (BTreeMap::new(), 0);
+        let (plan, mut steps, mut last) = (self.plan(), BTreeMap::new(), 0);
         for (saved, entry) in &self.lines {
             // In a hole, a phase may have gone on to another step.
             if std::mem::replace(&mut last, saved.number) + 1 < saved.number {
@@ -154,7 +154,7 @@ impl Saved<'_> {
             };
             row.by = author(entry, &notes.signatures);
             add(&mut batch, &row, entry);
-            row.step = add_to_step(&mut batch, (unit, &mut steps), &row, entry);
+            row.step = add_to_step(&mut batch, (unit, &mut steps), plan.as_ref(), &row, entry);
             lines.extend(spell(row.clone(), entry.clone()));
             if let Some(label) = label_of(entry, &notes.labels) {
                 lines.extend(add_label(&mut batch, &row, label));
@@ -166,7 +166,7 @@ impl Saved<'_> {
             batch.questions.clear();
         }
         if !batch.has_ended()
-            && let Some(plan) = self.plan()
+            && let Some(plan) = plan
         {
             add_steps_to_come(&mut batch, &plan, unit);
             if batch.state == "held" {
@@ -409,7 +409,8 @@ fn enter_state(step: &mut BatchStep, state: BatchState, row: &RecordLine) {
 /// Returns the name of the step that a line is about. `steps` has the one for which each phase runs.
 fn add_to_step<'a>(
     batch: &mut Batch,
-    (unit, steps): (&str, &mut BTreeMap<&'a str, &'a str>),
+    (unit, steps): (&str, &mut BTreeMap<&'a str, String>),
+    plan: Option<&Plan>,
     row: &RecordLine,
     entry: &'a Entry,
 ) -> Option<String> {
@@ -426,7 +427,7 @@ fn add_to_step<'a>(
         for it in found {
             it.state = state.to_string();
         }
-        steps.extend(state.is_active().then_some((&**phase, &**step)));
+        steps.extend(state.is_active().then(|| (&**phase, step.clone())));
         return Some(step.clone());
     }
     if let Entry::Waiting { step, equipment, unit } = entry {
@@ -439,14 +440,16 @@ fn add_to_step<'a>(
         });
         return Some(step.clone());
     }
-    // A phase that a hold, a stop or an abort calls is shown as a step of its own name.
+    // A phase that a hold, a stop or an abort calls is shown as a step of its own name, unless the recipe has one.
     if let Entry::Phase { phase, state: BatchState::Starting, .. } = entry {
-        steps.insert(phase, phase);
-        set_earlier_run_aside(batch, phase);
-        batch.steps.push(BatchStep { began_ms: row.unix_ms, ..named(phase, phase) });
+        let is_a_steps = plan.is_some_and(|plan| plan.steps.iter().any(|it| it.name == *phase));
+        let name = if is_a_steps { format!("{phase}.called") } else { phase.clone() };
+        set_earlier_run_aside(batch, &name);
+        batch.steps.push(BatchStep { began_ms: row.unix_ms, ..named(&name, phase) });
+        steps.insert(phase, name);
     }
     if let Entry::Step { step, phase, inputs, .. } = entry {
-        steps.insert(phase, step);
+        steps.insert(phase, step.clone());
         batch.steps.retain(|it| it.name != *step);
         batch.steps.push(BatchStep {
             state: BatchState::Starting.to_string(),
@@ -455,13 +458,24 @@ fn add_to_step<'a>(
             ..named(step, phase)
         });
     }
-    let name = *steps.get(entry.phase()?)?;
+    let name = steps.get(entry.phase()?)?;
+    add_to_row(batch, name, row, entry)
+}
+
+fn add_to_row(batch: &mut Batch, name: &str, row: &RecordLine, entry: &Entry) -> Option<String> {
     let step = batch.steps.iter_mut().find(|it| it.name == name)?;
     if let Entry::Inputs { inputs, .. } = entry {
         step.inputs.extend(inputs.clone());
     }
     if !matches!(entry, Entry::Report { .. } | Entry::Inputs { .. }) {
         batch.questions.retain(|it| it.step != step.name);
+    }
+    // What it gave while it was at work says nothing of how it was left.
+    if let Entry::Phase { state, .. } = entry
+        && *state != BatchState::Running
+        && ["running", "restarting"].contains(&&*step.state)
+    {
+        step.outputs.clear();
     }
     if let Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } = entry {
         step.outputs.extend(outputs.clone());
@@ -520,9 +534,35 @@ mod tests {
         }));
         let (mut batch, mut steps) = (Batch::default(), BTreeMap::new());
         for entry in &entries {
-            add_to_step(&mut batch, ("K", &mut steps), &RecordLine::default(), entry);
+            add_to_step(&mut batch, ("K", &mut steps), None, &RecordLine::default(), entry);
         }
         let rows = Vec::from_iter(batch.steps.iter().map(|step| (&*step.name, step.outputs["Kg"])));
         assert_eq!(rows, [("FLUSH.1", 1.0), ("FLUSH", 2.0)]);
+    }
+
+    #[test]
+    fn a_step_keeps_its_row_beside_a_holds_phase_of_its_name_and_loses_a_figure_that_was_not_renewed()
+     {
+        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle/kettle.toml");
+        let line = Line::load(file).unwrap();
+        let plan = Plan::of(&line, &line.batch_units[0], &line.batch_units[0].recipes[0]);
+        let name = plan.steps[0].name.clone();
+        let phase =
+            |phase: &str, state, outputs| Entry::Phase { phase: phase.into(), state, outputs };
+        let entries = [
+            Entry::Step { step: name.clone(), phase: "DOSE".into(), shape: 0, inputs: vec![] },
+            phase("DOSE", BatchState::Running, vec![("Kg".into(), 5.0)]),
+            phase("DOSE", BatchState::Held, vec![]),
+            phase(&name, BatchState::Starting, vec![]),
+        ];
+        let (mut batch, mut steps) = (Batch::default(), BTreeMap::new());
+        for entry in &entries {
+            add_to_step(&mut batch, ("K", &mut steps), Some(&plan), &RecordLine::default(), entry);
+        }
+        let rows = batch.steps.iter().map(|it| (it.name.clone(), &*it.state, it.outputs.len()));
+        assert_eq!(
+            Vec::from_iter(rows),
+            [(name.clone(), "held", 0), (format!("{name}.called"), "starting", 0)]
+        );
     }
 }
