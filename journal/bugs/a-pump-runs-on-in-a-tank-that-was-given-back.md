@@ -8,7 +8,7 @@
 
 **Fix.** A batch has an actuator only while it has both units. `baton check` refuses a phase that can move a shared unit's actuator without needing that unit, and a unit that owns one without using it.
 
-**Test.** `a_motor_stops_with_the_release_of_the_unit_that_declares_it_whoever_owns_it`.
+**Test.** `a_motor_stops_with_the_release_of_the_unit_that_declares_it_whoever_owns_it`, and a generated one: the trains had no `needs` and no motors.
 
 **Cost.** Those two refusals.
 

@@ -850,7 +850,7 @@ fn a_charge_that_went_on_unseen_is_recorded_from_a_new_reading_or_not_at_all() {
     for (is_a_blackout, is_aborted) in [(true, false), (false, false), (false, true)] {
         for (reading, charge) in [(140.0, Some(40.0)), (f32::NAN, None)] {
             let mut rig = charging();
-            rig.power_off_gateways(4.0);
+            rig.coast(6.0);
             rig.force("K-KG", reading);
             if is_a_blackout {
                 rig.restart();

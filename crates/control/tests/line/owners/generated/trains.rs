@@ -35,6 +35,9 @@ PROGRAM Send VAR_EXTERNAL Valve AT "H-VALVE" : REAL; END_VAR VAR_INPUT Mark : RE
 END_PROGRAM
 PROGRAM Mix VAR_EXTERNAL SPEED : REAL; END_VAR VAR_INPUT Mark : REAL; END_VAR
     IF State = Running THEN SPEED := Mark; Done := TRUE; END_IF;
+END_PROGRAM
+PROGRAM Kick VAR_EXTERNAL Run : BOOL; END_VAR VAR_INPUT Mark : REAL; END_VAR
+    IF State = Running THEN Run := TRUE; Done := TRUE; END_IF;
 END_PROGRAM"#;
 
 struct Step {
@@ -96,17 +99,24 @@ fn recipe(dice: &mut Rng, maker: &'static str) -> Vec<Step> {
 /// Units are in another order if it `is_reversed`, and so are their blocks.
 fn plant(makers: &[Maker], is_reversed: bool) -> Line {
     let mut units = ["A", "B", "C", "U", "V"].map(|name| {
+        let kick = |it| format!("{{ name = '{it}KICK', file = 'k.st', program = 'Kick', bind = {{ Run = '{it}-PUMP.CMD' }}, needs = ['{it}'] }},");
+        let kicks = if name == "A" { VESSELS.map(kick).concat() } else { String::new() };
         let mut text = format!(
             "[[unit]]\nname = '{name}'\ngateways = ['g1']\nowns = ['MIXER']
             points = [{{ name = 'SPEED', span = [0, 100] }}]
-            actuators = [{{ name = 'FEED', safe = 0 }}, {{ name = 'MIXER', safe = 0, follows = 'SPEED' }}]
-            phases = [{{ name = 'FILL', file = 'k.st' }}, {{ name = 'SEND', file = 'k.st' }}, {{ name = 'MIX', file = 'k.st' }}]\n"
+            actuators = [{{ name = 'FEED', safe = 0 }}, {{ name = 'MIXER', safe = 0, follows = 'SPEED' }}, {{ name = 'PUMP', safe = 0 }}]
+            motors = [{{ actuator = 'PUMP' }}]
+            phases = [{kicks}{{ name = 'FILL', file = 'k.st' }}, {{ name = 'SEND', file = 'k.st' }}, {{ name = 'MIX', file = 'k.st' }}]\n"
         );
         let Some(maker) = makers.iter().find(|it| it.name == name) else { return text };
         let uses = Vec::from_iter(VESSELS.into_iter().filter(|&it| it != name));
         write!(text, "uses = {uses:?}\nrecipes = [{{ name = 'R', steps = [").unwrap();
         for (number, Step { vessel, phase, after }) in maker.steps.iter().enumerate() {
-            let phase = if *vessel == name { phase.to_string() } else { format!("{vessel}.{phase}") };
+            let phase = match *phase {
+                "KICK" => format!("{vessel}KICK"),
+                _ if *vessel == name => phase.to_string(),
+                _ => format!("{vessel}.{phase}"),
+            };
             let (after, mark) = (Vec::from_iter(after.map(|it| format!("S{it}"))), maker.mark);
             write!(text, "{{ name = 'S{number}', phase = '{phase}', after = {after:?}, with = {{ Mark = {mark} }} }},")
                 .unwrap();
@@ -120,15 +130,22 @@ fn plant(makers: &[Maker], is_reversed: bool) -> Line {
 }
 
 impl Story {
-    fn new(seed: u64) -> Self {
+    /// If it `has_kicks`, A starts the pump of each other vessel in which it would mix or send, by a phase of its own.
+    fn new(seed: u64, has_kicks: bool) -> Self {
         let mut dice = Rng::with_seed(seed);
         let makers = MAKERS.into_iter().zip([20.0, 50.0, 80.0]);
-        let makers = Vec::from_iter(makers.map(|(name, mark)| Maker {
+        let mut makers = Vec::from_iter(makers.map(|(name, mark)| Maker {
             name,
             mark,
             steps: recipe(&mut dice, name),
             ..Maker::default()
         }));
+        for (number, step) in makers[0].steps.iter_mut().enumerate().filter(|_| has_kicks) {
+            step.after = number.checked_sub(1);
+            if step.vessel != "A" && step.phase != "FILL" {
+                step.phase = "KICK";
+            }
+        }
         let mut log = format!("seed {seed}\n");
         for Maker { name, steps, .. } in &makers {
             let steps = Vec::from_iter(steps.iter().map(|it| (it.vessel, it.phase, it.after)));
@@ -237,6 +254,12 @@ impl Story {
                 self.check(output == 0.0 || is_its_own, || format!("{actuator} is at {output}"));
             }
         }
+        for vessel in VESSELS {
+            let a = &self.makers[0];
+            let is_as = || a.state.is_active() && self.has_on_record(a, vessel);
+            let is_on = self.rig.output(&format!("{vessel}-PUMP")) > 0.0;
+            self.check(!is_on || is_as(), || format!("{vessel}-PUMP is on"));
+        }
         let mut senders = 0;
         for maker in &self.makers {
             for (step, state) in maker.steps.iter().zip(self.states_of_steps(maker)) {
@@ -317,7 +340,10 @@ impl Story {
 
 /// Gives how many batches were complete, how often a step has waited, and how many corrections were made.
 fn tell(seed: u64, has_corrections: bool) -> [usize; 3] {
-    let mut story = Story::new(seed);
+    tell_story(Story::new(seed, false), has_corrections)
+}
+
+fn tell_story(mut story: Story, has_corrections: bool) -> [usize; 3] {
     for _ in 0..60 {
         story.act();
         if has_corrections && story.dice.bool() {
@@ -368,4 +394,11 @@ fn no_correction_brings_two_batches_into_a_vessel_or_keeps_one_from_ending() {
 #[test]
 fn the_seed_passes_in_which_a_repeat_once_closed_a_circle() {
     tell(236, true);
+}
+
+#[test]
+fn a_vessel_that_is_given_back_is_at_rest_whichever_units_phase_has_started_its_pump() {
+    for seed in crate::rig::seeds(20) {
+        tell_story(Story::new(seed, true), seed % 2 == 0);
+    }
 }
