@@ -25,3 +25,5 @@ The record of protocol 16 is closed exactly as release 0.4.0 had it.
 - **Copies could have disagreed.** A log is a snapshot and the entries after it, and the migration applies those under today's rules. Each copy took its snapshot at another entry, so one would know of a stop that another did not, and later judge a write differently.
   So each log takes the furthest committed state that it passes through. One that ends earlier is sent that state as a snapshot, since no converted log keeps committed entries. To give every copy the best log whole would have been an election written a second time.
 - **A batch of 0.4.0 need not have ended.** It is held, as after a blackout. With an edited file it is still refused.
+- **An entry keeps its meaning.** A holder's report of a survivor's stop was saved by 0.4.0, and is now only listed. Applied again under the new rule, it would have had another version, and a later conditional write would have been lost. The old meaning keeps the old tag.
+  Comparing the two records of formats could not show this. Only reading the changes of `log/src/state` did.

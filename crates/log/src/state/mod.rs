@@ -43,6 +43,7 @@ use self::names::Names;
 pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
+pub(crate) use self::overrides::Author;
 pub use self::overrides::{Report, Reported};
 use self::recent::Recent;
 pub use self::revisions::{Bounds, Revise};

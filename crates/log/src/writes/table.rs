@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LARGEST_REQUEST;
 use crate::entry::size_of;
+use crate::state::Author;
 use crate::{Error, Key, Report, Reported, Version};
 
 /// Clients' settings take no more points than this. Stops and control's writes are never refused.
@@ -153,7 +154,7 @@ impl Table {
         let newest = self.keys.range(self.keys.len().saturating_sub(MOST_REPORTED_KEYS)..);
         let keys = newest.map(|kept| (kept.key.clone(), kept.id, kept.version)).collect();
         let values = settings_among(self.values());
-        let mut report = Report { is_table: true, values, keys, spent: Vec::new() };
+        let mut report = Report { author: Author::Table, values, keys, spent: Vec::new() };
         let mut bytes = size_of(&report) + ENTRY_OVERHEAD;
         for reported in self.values().filter(|it| !is_setting(it)) {
             bytes += size_of(reported) + 1;

@@ -20,13 +20,24 @@ use crate::{Key, Position, Register, Version};
 /// Overrides for the log to judge in one entry: a holder's, or a survivor's table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    /// A table has whole writes. A holder has only what its sections use of them, so it saves no part of a survivor's.
-    pub(crate) is_table: bool,
+    pub(crate) author: Author,
     #[serde(with = "stored")]
     pub(crate) values: Vec<Reported>,
     /// The keys of a survivor's writes, each with that write's id and version.
     pub(crate) keys: Vec<(Key, OverrideId, Version)>,
     pub(crate) spent: Vec<(Register, KeyId)>,
+}
+
+/// Whose a report is. Disks hold these by number, so a new one goes last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Author {
+    /// Only on older disks. Release 0.4.0 saved a survivor's stop from it, and the entries after it went by that.
+    EarlierHolder,
+    /// A survivor's table, which has whole writes.
+    Table,
+    /// It has only what its sections use of them, so it saves no part of a survivor's.
+    #[default]
+    Holder,
 }
 
 /// One point's override.
@@ -66,7 +77,7 @@ pub(super) struct Past {
 impl Report {
     /// What a holder's sections use, and the keys of the stops that they have carried out.
     pub fn of_holder(values: Vec<Reported>, spent: Vec<(Register, KeyId)>) -> Self {
-        Self { is_table: false, values, keys: Vec::new(), spent }
+        Self { author: Author::Holder, values, keys: Vec::new(), spent }
     }
 }
 
@@ -184,8 +195,8 @@ impl State {
             let is_void = self.is_void(register, it.value, Version::of(it.base.into()));
             // A renewal may change what a setting means, but a stop is carried out all the same.
             if it.stands(&marks) && (!is_void || it.kind == OverrideKind::Stop) {
-                self.judge_override(register, reported, report.is_table, change);
-            } else if report.is_table && self.is_lost(register, &it, &marks) {
+                self.judge_override(register, reported, report.author, change);
+            } else if report.author == Author::Table && self.is_lost(register, &it, &marks) {
                 change.lost.push((register, it.value));
                 beaten.entry(it.id).or_insert(register);
             }
@@ -193,7 +204,7 @@ impl State {
                 beaten.entry(it.id).or_insert(register);
             }
         }
-        if report.is_table {
+        if report.author == Author::Table {
             self.keep_replaced_above(report, change);
             expire_as_keys(&mut self.annex.beaten, self.time);
             for (id, register) in beaten {
@@ -252,16 +263,16 @@ impl State {
         &mut self,
         register: Register,
         reported: &Reported,
-        is_from_table: bool,
+        author: Author,
         change: &mut Change,
     ) {
         let (it, before) = (reported.get(), self.override_marks(register));
         let (mut marks, saved) = (before, self.at(register));
         // A survivor takes whole writes, so only its table has the rest of a stop's.
         let is_whole = match it.kind {
-            _ if is_from_table => true,
+            _ if author == Author::Table => true,
             OverrideKind::Setting | OverrideKind::Kept { .. } => false,
-            OverrideKind::Stop => !it.id.epoch.is_token(),
+            OverrideKind::Stop => !it.id.epoch.is_token() || author == Author::EarlierHolder,
             OverrideKind::Control { .. } => true,
         };
         if it.kind == OverrideKind::Stop && it.id > marks.last_stop.0 {

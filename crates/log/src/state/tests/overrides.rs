@@ -318,3 +318,17 @@ fn what_a_reseed_keeps_ends_with_a_stop_that_control_never_had_whichever_comes_f
         assert_eq!(kept.stands(&log.state().override_marks(X)), was_heard);
     }
 }
+
+/// The migration applies that release's entries again, and must find the values and versions that it did.
+#[test]
+fn a_survivors_stop_in_a_holders_report_is_listed_but_was_saved_by_release_0_4() {
+    for (first_byte, expected) in [(0, (STOPPED, None)), (2, (1.0, Some(STOPPED)))] {
+        let mut log = running();
+        let token = Epoch(1).next_token_for(baton_model::CopyId(0)).unwrap();
+        let stop = of_x(log.made(token.0, 1, STOPPED, OverrideKind::Stop));
+        let mut stored = postcard::to_stdvec(&Report::of_holder(vec![stop], Vec::new())).unwrap();
+        stored[0] = first_byte;
+        log.apply(Operation::Override(postcard::from_bytes(&stored).unwrap()));
+        assert_eq!(log.shown(), expected);
+    }
+}
