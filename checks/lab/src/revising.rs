@@ -20,7 +20,7 @@ pub(crate) async fn revise(dir: &Path, manifest: &Manifest, line: &LineClient) -
     }
     await_nodes(line, running.revision.number(), |_| ()).await?;
     let proposal = running.propose(dir, manifest, &file, "lab", false).await?;
-    proposal.apply(line, &plants_key(dir)?, false).await?;
+    proposal.apply(dir, line, &plants_key(dir)?, false).await?;
     Ok(proposal.number())
 }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use crate::fingerprint::{fingerprint, fingerprint_of_bytes};
-use crate::{Domain, GatewayId, PointId, Steps};
+use crate::{Command, Domain, GatewayId, PointId, Steps};
 
 /// A search by id looks at no more families than this.
 const STRIDE: usize = 32;
@@ -223,8 +223,12 @@ impl Catalog {
     /// span, or by a release that took fractions of a choice.
     pub fn as_used(&self, id: PointId, value: f64) -> f64 {
         let (min, max) = self.span(id);
-        let value = value.max(min).min(max);
+        let (is_above, value) = (value > max, value.max(min).min(max));
         match self.traits_of(self.family_of(id)).steps {
+            // The motor has lost its `auto`. The next code is `run`, which nobody has ordered.
+            Steps::Choices(names) if is_above && Command::NAMES.starts_with(names) => {
+                Command::Stop.value()
+            }
             Steps::Any => value,
             // Anything but zero has always been a lock-out.
             Steps::Whole if 0.0 < value && value < 1.0 => 1.0,

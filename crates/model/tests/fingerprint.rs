@@ -105,6 +105,9 @@ fn a_value_that_was_saved_under_other_rules_comes_to_one_that_the_point_takes() 
         ("T1-NOTE", 15.0, 11.0),
         ("T1-NOTE", 0.4, 0.4),
         ("T1-M.CMD", 0.4, 0.0),
+        ("T1-M.CMD", 1.0, 1.0),
+        // It has no `auto`.
+        ("T1-M.CMD", 2.0, 0.0),
         ("T1-M.TRIP", 0.4, 1.0),
     ] {
         assert_eq!(catalog.as_used(catalog.find(name).unwrap(), saved), used, "{name}");

@@ -8,11 +8,12 @@ mod nodes;
 mod other_lines;
 mod past;
 mod progress;
+mod sent;
 mod stopped;
 mod untold;
 mod upgrade;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -29,8 +30,9 @@ pub use self::nodes::NodeChange;
 pub use self::other_lines::Taker;
 pub(crate) use self::progress::silent;
 pub use self::progress::{await_health, await_nodes, take_turn};
+use self::sent::Sent;
 pub use self::stopped::propose_while_stopped;
-pub(crate) use self::stopped::{is_locked, newest_on_disk};
+pub(crate) use self::stopped::{is_locked, newest_on_disk, those_running};
 pub use self::upgrade::{finish_upgrade, unready_nodes};
 use crate::client::{CopyClient, LineClient, State};
 use crate::credentials::Credentials;
@@ -279,7 +281,10 @@ impl Running {
 
     /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
     pub fn write_files(&self, dir: &Path, manifest: &Manifest, file: &LineFile) -> Result<()> {
-        self.newest.iter().zip(&self.signed).try_for_each(|it| write_files(dir, manifest, it, file))
+        match self.newest.as_ref().zip(self.signed.as_ref()) {
+            Some(newest) => write_files(dir, manifest, newest, file),
+            None => Sent::of(dir, &file.line.name).forget(),
+        }
     }
 }
 
@@ -318,7 +323,7 @@ impl Proposal {
     /// Copies aside the unapplied edits that it is about to overwrite, and says where to.
     pub fn keep_drafts(&self) -> Result<Vec<PathBuf>> {
         let keep = |(line_dir, draft): &(LineDir, LineFile)| {
-            let aside = LineDir::new(line_dir.path().join(format!("unapplied.{}", self.number())));
+            let aside = unapplied(line_dir, self.number());
             write_file(&aside, draft).map(|()| aside.config())
         };
         self.drafts.iter().map(keep).collect()
@@ -327,6 +332,7 @@ impl Proposal {
     /// Signs it, and has it saved in the line's log, once the revision before it has taken full effect.
     pub async fn apply(
         &self,
+        dir: &Path,
         line: &LineClient,
         key: &ArbiterKey,
         are_isolated: bool,
@@ -340,7 +346,7 @@ impl Proposal {
             let unsettled = earlier.make_way_for(next, line, are_isolated).await;
             deed.former_devices.unsettled.extend(unsettled.context("nothing was changed")?);
         }
-        save(line, &deed, key).await
+        save(dir, line, &deed, key).await
     }
 
     /// Waits until the gateways have let go of the outputs that it takes from them. Returns the revision that the line then runs.
@@ -401,7 +407,7 @@ pub fn lock(dir: &Path, line: &str) -> Result<File> {
     Ok(lock)
 }
 
-async fn save(line: &LineClient, deed: &Deed, key: &ArbiterKey) -> Result<()> {
+async fn save(dir: &Path, line: &LineClient, deed: &Deed, key: &ArbiterKey) -> Result<()> {
     let signed = deed.signed(|text| key.sign(text));
     ensure!(
         signed.0.len() <= Signed::LARGEST,
@@ -409,12 +415,20 @@ async fn save(line: &LineClient, deed: &Deed, key: &ArbiterKey) -> Result<()> {
         signed.0.len() >> 10,
         Signed::LARGEST >> 10
     );
-    progress::save(line, &SignedRevision::from(&signed)).await
+    let sent = Sent::of(dir, line.name());
+    let was_in_doubt = sent.exists();
+    sent.note(deed.revision.number()).context("the revision was not sent")?;
+    let saved = progress::save(line, &SignedRevision::from(&signed)).await;
+    let is_refused = saved.as_ref().is_err_and(|it| it.is::<crate::client::Error>());
+    if is_refused && !was_in_doubt {
+        sent.forget()?;
+    }
+    saved
 }
 
 /// Saves a revision that changes no file, for which no plan was shown.
 async fn save_aside(dir: &Path, line: &LineClient, deed: &Deed) -> Result<()> {
-    save(line, deed, &plants_key(dir)?).await?;
+    save(dir, line, deed, &plants_key(dir)?).await?;
     await_nodes(line, deed.revision.number(), |_| ()).await?;
     Running::of(line).await?.write_text(dir).map(drop)
 }
@@ -474,9 +488,12 @@ fn write_files(
             .with_context(|| format!("cannot write in {}", path.display()))?;
         let found = LineFile::load_as_applied(&line_dir.config())
             .map(|it| Revision::first(&it.text, &it.line));
-        if found
-            .is_ok_and(|it| deed.supersedes(it.digest()) && !it.has_files(&file.text, &file.line))
-        {
+        let is_stale = match found {
+            Ok(it) => deed.supersedes(it.digest()) && !it.has_files(&file.text, &file.line),
+            // A command that was cut short leaves new programs beside the old file, and those may not load together.
+            Err(_) => keep_edits(&line_dir, deed).map(|()| true)?,
+        };
+        if is_stale {
             write_file(&line_dir, file)?;
         }
     }
@@ -487,5 +504,32 @@ fn write_files(
             .save(signed)
             .context("cannot tell the arbiter of the revision")?;
     }
+    Sent::of(dir, &file.line.name).forget()
+}
+
+/// Copies aside each file that a deed would overwrite, and that is neither its own nor that of the revision before.
+fn keep_edits(line_dir: &LineDir, deed: &Deed) -> Result<()> {
+    let files_of = |revision: &Revision, dir: &LineDir| {
+        let sources = revision.sources().iter();
+        let sources = sources.map(|(name, text)| (dir.path().join(name), text.clone()));
+        Vec::from_iter(sources.chain([(dir.config(), revision.text().to_owned())]))
+    };
+    let (new, old) = (files_of(&deed.revision, line_dir), files_of(&deed.replaces, line_dir));
+    let aside = unapplied(line_dir, deed.revision.number());
+    for (path, _) in new.iter().filter(|(path, _)| path.exists()) {
+        let found = fs::read(path)?;
+        if !new.iter().chain(&old).any(|(at, text)| at == path && text.as_bytes() == found) {
+            files::write_public(&aside.path().join(path.strip_prefix(line_dir.path())?), &found)?;
+        }
+    }
     Ok(())
+}
+
+/// A new folder for the edits that a revision overwrites.
+fn unapplied(line_dir: &LineDir, revision: u64) -> LineDir {
+    let mut folder = line_dir.path().join(format!("unapplied.{revision}"));
+    while folder.exists() {
+        folder.as_mut_os_string().push("+");
+    }
+    LineDir::new(folder)
 }

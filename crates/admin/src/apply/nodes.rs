@@ -199,7 +199,7 @@ impl<'a> NodeChange<'a> {
             line.roster().node_ids().filter(|&it| line.fate_in(&next, it) == Fate::Restarts);
         let has_restarts = restarts.clone().next().is_some();
         self.starting.extend(restarts.map(|it| line.name_of(it).to_owned()));
-        super::save(&self.line, deed, self.key).await?;
+        super::save(self.dir, &self.line, deed, self.key).await?;
         if has_restarts {
             // An earlier life must have fallen silent before we look for the next.
             _ = await_nodes(&self.line, deed.revision.number(), |_| ()).await;
@@ -235,7 +235,7 @@ impl<'a> NodeChange<'a> {
     ) -> Result<Progress> {
         let mut deed = running.repeated(self.author()?, summary);
         deed.claims = claims;
-        super::save(&self.line, self.sent.get_or_insert(deed), self.key).await?;
+        super::save(self.dir, &self.line, self.sent.get_or_insert(deed), self.key).await?;
         Ok(Progress::Claimed)
     }
 

@@ -49,7 +49,7 @@ pub async fn finish_upgrade(
             let unready = unready_nodes(line).await?;
             ensure!(unready.is_empty(), "{}", unready.join(", "));
             let deed = running.with_this_protocol(&file, author)?;
-            save(line, &deed, key).await?;
+            save(dir, line, &deed, key).await?;
             let signed = deed.signed(|text| key.sign(text));
             (deed, signed)
         }

@@ -22,7 +22,7 @@ pub use self::addresses::Leaving;
 pub use self::changes::{Change, Verb};
 pub use self::outputs::{Doubt, Move};
 pub use self::present::Present;
-pub use self::values::{Fate, Value};
+pub use self::values::{Fate, Value, needing_the_log};
 use crate::init::LineFile;
 use crate::trial::Trial;
 

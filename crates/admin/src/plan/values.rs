@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_model::{Binding, Command, Line, PointId, PointKind, Steps, Usage};
+use baton_model::{Binding, Line, PointId, PointKind, Steps, Usage};
 use serde::Serialize;
 
 use super::outputs::unstarted;
@@ -40,19 +40,13 @@ pub enum Fate {
     Keeps(f64),
 }
 
-/// A quantity comes to the nearer end of its span, and a code to the file's value. But the code next to
-/// a motor's `auto` is `run`, so a motor stops. A choice of unknown meaning comes to the file's value too.
+/// What is saved with the revision. A choice of unknown meaning comes to the file's value.
 pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)> {
     let misfits = in_both(old, new, present)
         .filter(|&(_, id, now)| new.catalog.domain(id).admit(now).is_err());
-    let settle = |(_, id, now): (_, _, f64)| {
-        let point = new.catalog.point(id);
-        match (present.value(new, id), point.steps) {
-            _ if new.motors.iter().any(|it| it.command == id) => Some((id, Command::Stop.value())),
-            (None, _) => None,
-            (Some(_), Steps::Any) => Some((id, now.clamp(point.min, point.max))),
-            (Some(_), _) => Some((id, point.initial)),
-        }
+    let settle = |(_, id, now)| {
+        let is_needed = is_command(new, id) || present.value(new, id).is_some();
+        is_needed.then(|| (id, in_place_of(new, id, now)))
     };
     let all = misfits.filter_map(settle).chain(super::faults::renumbered(old, new, present));
     let unknown = present.meanings.unknown_choices(new).into_iter();
@@ -63,20 +57,54 @@ pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)>
         .collect()
 }
 
-/// A recipe whose amount changes gives the new one to its next batch, whatever has been saved for that.
+/// A quantity comes to the nearer end of its span, a motor's command to `stop`, and any other code to the file's value.
+fn in_place_of(new: &Line, id: PointId, misfit: f64) -> f64 {
+    let point = new.catalog.point(id);
+    if point.steps == Steps::Any || is_command(new, id) {
+        new.catalog.as_used(id, misfit)
+    } else {
+        point.initial
+    }
+}
+
+fn is_command(line: &Line, id: PointId) -> bool {
+    line.motors.iter().any(|it| it.command == id)
+}
+
+/// A recipe whose amount changes gives the new one to its next batch. It is saved even where nothing is saved yet, since
+/// any start before the revision saves the old one.
 fn revised_amounts(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)> {
     let mut revised = Vec::new();
-    for (was, id, now) in in_both(old, new, present) {
+    for (was, id, _) in in_both(old, new, present) {
         let file = new.catalog.initial(id);
         if new.catalog.usage(id) == Usage::Amount
             && (was != Some(file) || units(old, new, present, id).is_some())
-            && present.value(new, id).is_some()
-            && now != file
         {
             revised.push((id, file));
         }
     }
     revised
+}
+
+/// A point for which the revision may have to save a value. That of a stopped line saves none: its nodes only read each
+/// saved value as the new catalog does.
+pub fn needing_the_log(old: &Line, new: &Line, present: &Present) -> Option<String> {
+    let revised = revised_amounts(old, new, present);
+    let needs_it = |&id: &PointId| {
+        let (tag, usage) = (new.catalog.point(id).name, new.catalog.usage(id));
+        let Some(was) = written_in(old, tag) else {
+            return usage == Usage::Amount && present.meanings.unit_of_absent(tag).is_some();
+        };
+        let is_misread = |saved: f64| {
+            new.catalog.domain(id).admit(saved).is_err()
+                && new.catalog.as_used(id, saved) != in_place_of(new, id, saved)
+        };
+        let (min, max) = old.catalog.span(was);
+        revised.iter().any(|it| it.0 == id)
+            || usage != Usage::Record && (is_misread(min) || is_misread(max))
+    };
+    let mut written = new.catalog.range_of(PointKind::Written).map(PointId);
+    written.find(needs_it).map(|id| new.catalog.name(id))
 }
 
 /// The saved values of the points that come back from an earlier revision.

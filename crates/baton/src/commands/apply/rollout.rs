@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::OnceLock;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use baton_admin::apply::{ArbiterKey, await_nodes, take_turn};
 use baton_admin::manifest::Manifest;
 use tokio::time::sleep;
@@ -95,7 +95,7 @@ impl Rollout<'_> {
             Work::Apply(proposal) => {
                 await_nodes(line, job.running, |_| ()).await?;
                 keep_drafts(name, proposal)?;
-                proposal.apply(line, &self.key, self.are_isolated).await?;
+                proposal.apply(self.dir, line, &self.key, self.are_isolated).await?;
                 print::remark(format!("{name}: revision {number} is saved"));
                 proposal.write_files(self.dir, self.manifest, file, &self.key)
             }
@@ -107,9 +107,12 @@ impl Rollout<'_> {
                 }
             }
         };
-        if let Err(error) = written {
-            print::warning(format!("the plant's own file of {name} is out of date: {error:#}"));
-        }
+        written.with_context(|| {
+            format!(
+                "{name} has revision {number}, but the plant's own files lack it, and the arbiter may; \
+                 mend what follows, and run this again"
+            )
+        })?;
         let tell =
             |done: &[String]| print::remark(format!("{name}: taken up by {}", done.join(", ")));
         let absent = await_nodes(line, number, tell).await?;

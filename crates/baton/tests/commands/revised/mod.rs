@@ -1,11 +1,13 @@
 //! A revision does what its plan says, no number changes its meaning unnoticed, and everything follows it.
 
+mod cut_short;
 mod following;
 mod forecasts;
 mod meanings;
 mod past;
 mod questions;
 mod rollouts_first_line;
+mod stopped;
 mod usages;
 
 use std::fs;

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 
+use crate::amounts;
 use crate::harness::{Plant, Site, eventually};
 
 fn write_file(site: &Site, copies: &str, limit: u8) {
@@ -59,4 +60,20 @@ fn a_rollback_that_is_run_again_is_finished_and_only_then_undone() {
     site.wait_for_health("healthy");
     site.ok("rollback --yes");
     assert!(file().contains("> 70"), "{}", file());
+}
+
+#[test]
+fn a_batch_that_is_made_during_the_question_does_not_keep_the_old_amount() {
+    let plant @ Plant { site, .. } = &amounts::plant();
+    let file = fs::read_to_string(site.path("line.toml")).unwrap();
+    fs::write(site.path("line.toml"), file.replace("initial = 100", "initial = 60")).unwrap();
+    let (question, mut answer) = std::io::pipe().unwrap();
+    let apply = site.background(site.command("apply plant line.toml").stdin(Stdio::from(question)));
+    apply.wait_for("Apply this?");
+    site.ok("batch start R Kg=50");
+    amounts::completed(plant, 1);
+    writeln!(answer, "yes").unwrap();
+    apply.wait_for("runs revision 2");
+    site.ok("batch start R");
+    assert_eq!(amounts::completed(plant, 2).batch.parameters["Kg"], 60.0);
 }
