@@ -16,7 +16,7 @@ use super::certificates::{certify_authority, vouch_for};
 use super::{Credentials, Grant, certify};
 use crate::apply::Taker;
 use crate::init::{self, LineFile};
-use crate::manifest::Process;
+use crate::manifest::{Manifest, Process};
 
 impl Credentials {
     /// Adds all of these lines or none. Each accepts the tokens that were made for the whole plant.
@@ -52,6 +52,18 @@ impl Credentials {
             true
         })
         .await
+    }
+
+    /// The processes of a plant that is being made, and so has no manifest on disk yet, with their adapters.
+    pub(crate) fn with_first_adapters(
+        dir: &Path,
+        manifest: &Manifest,
+        binary: &Path,
+    ) -> Result<Vec<Process>> {
+        let lock = fs::File::open(PlantDir::new(dir).lines())?;
+        let plant = Self { dir: dir.into(), manifest: manifest.clone(), distribute: None, lock };
+        let lines = manifest.lines().into_par_iter().map(|name| plant.provide_for(name, binary));
+        Ok(lines.collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// A list of tokens reaches the running copies by itself, and so tells any directory that asks them which lines it lacks.

@@ -16,9 +16,9 @@ use serde::de::IgnoredAny;
 use tokio::time::sleep;
 
 use super::{Credentials, POLL};
-use crate::apply::{Running, is_locked, newest_on_disk};
+use crate::apply::{Running, is_locked, newest_on_disk, those_running};
 use crate::client::LineClient;
-use crate::init::{self, is_split};
+use crate::init::{self, has_files, is_split};
 use crate::manifest::{Kind, Process, ProcessId};
 
 /// The folder, in the plant's, of all that has left it.
@@ -37,9 +37,9 @@ impl Credentials {
     pub async fn remove_line(&mut self, name: &str, are_isolated: bool) -> Result<PathBuf> {
         self.check_removable(name)?;
         self.catch_up(None).await?;
-        let statuses = LineClient::new(&self.manifest, name).statuses().await;
+        let running = those_running(self.manifest.copies(name)).await;
         ensure!(
-            !statuses.iter().any(Result::is_ok) || !is_split(&self.dir) && is_locked(&self.dir),
+            running.is_empty() || !is_split(&self.dir) && is_locked(&self.dir),
             "{name} is running, and not under a `baton up` here; nothing was changed: stop its copies, \
              and after `hold_ms` its gateways"
         );
@@ -85,7 +85,7 @@ impl Credentials {
             racks.any(|it| matches!(device.address, Place::Tcp(at) if at.ip() == it.address))
         };
         for gateways in self.manifest.sections(&line.name) {
-            let is_unproven = gateways.len() > 1 || !gateways[0].data.exists();
+            let is_unproven = gateways.len() > 1 || !has_files(&gateways[0].data);
             let section = line.sections().find(|&it| line.name_of(it) == gateways[0].id);
             let Some(section) = section
                 .filter(|_| is_unproven && gateways.iter().any(|it| self.may_have_driven(it)))
@@ -98,7 +98,7 @@ impl Credentials {
                 .iter()
                 .filter(|it| !it.outputs.is_empty() && !is_simulated(it))
             {
-                let is_here = gateways.iter().any(|it| it.data.exists());
+                let is_here = gateways.iter().any(|it| has_files(&it.data));
                 await_the_safe_state((device, is_here), line.actuators_of(section), deadline).await.with_context(|| {
                     format!(
                         "{} of {} has not been seen to take the safe state. Run this again where it can be \
@@ -111,13 +111,14 @@ impl Credentials {
         Ok(())
     }
 
-    /// One whose first disk has yet to be moved to its host has not.
+    /// One whose first disk has yet to be moved to its host has not. An empty folder is no disk: `rsync` leaves one
+    /// behind, and a newcomer's share has one.
     fn may_have_driven(&self, gateway: &Process) -> bool {
-        let disk = format!("{}.{}", gateway.line, gateway.id);
-        match gateway.data.exists() {
-            true => !OutputsFile::new(&gateway.data).load::<IgnoredAny>().is_empty(),
-            false => !init::folders_of_hosts(&self.dir).1.iter().any(|it| it.join(&disk).exists()),
+        if has_files(&gateway.data) {
+            return !OutputsFile::new(&gateway.data).load::<IgnoredAny>().is_empty();
         }
+        let disks = init::first_start_dir(&self.dir, gateway.address);
+        gateway.joined.is_some() || !has_files(&init::first_disk(&disks, gateway))
     }
 
     /// The gateways with a disk here that run, or have driven devices, and have not seen the safe state since. A pair

@@ -19,8 +19,10 @@ use rayon::prelude::*;
 pub use baton_model::Takeover;
 pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;
-pub(crate) use shares::{copy_line_files, folders_of_hosts, move_to_share, rename, write_lists};
-pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
+pub(crate) use shares::{
+    copy_line_files, first_disk, folders_of_hosts, has_files, move_to_share, rename, write_lists,
+};
+pub use shares::{first_start_dir, install_first_disks, is_split, share_dir};
 
 use crate::credentials::Credentials;
 use crate::manifest::{Manifest, Process};
@@ -46,14 +48,15 @@ pub struct LineFile {
 
 /// Generates a plant on this machine, whose processes run the program `binary`.
 pub fn init(dir: &Path, options: &PlantOptions, binary: &Path) -> Result<Manifest> {
-    init_on_hosts(dir, options, &Hosts::default(), binary)
+    init_on_hosts(dir, options, &Hosts::default(), false, binary)
 }
 
-/// Generates a plant spread over `hosts`, or on this machine if there are none.
+/// Generates a plant spread over `hosts`, or on this machine if there are none. With `shares`, it is split by address.
 pub fn init_on_hosts(
     dir: &Path,
     options: &PlantOptions,
     hosts: &Hosts,
+    shares: bool,
     binary: &Path,
 ) -> Result<Manifest> {
     let most = baton_plant::most_points_on_racks(options.gateways);
@@ -64,9 +67,8 @@ pub fn init_on_hosts(
     let places = placement::place(options, hosts)?;
     let lines = places.into_par_iter().map(|place| generate(options, hosts, place));
     let lines = lines.collect::<Result<Vec<_>>>()?;
-    let manifest = init_secured(dir, &lines, binary, options.tls || !hosts.copies.is_empty())?;
-    files::write_json(&dir.join(OPTIONS_FILE), options)?;
-    Ok(manifest)
+    let all_tls = options.tls || !hosts.copies.is_empty();
+    NewPlant { lines: &lines, binary, all_tls, shares, options: Some(options) }.make(dir)
 }
 
 /// The flags that generated the plant in `dir`, or `None` if its lines were written by hand.
@@ -75,17 +77,9 @@ pub fn options_of(dir: &Path) -> Result<Option<PlantOptions>> {
     path.exists().then(|| files::read_json(&path, "a record of a plant's flags")).transpose()
 }
 
-/// Makes a plant of these lines.
-pub fn init_lines(dir: &Path, lines: &[LineFile], binary: &Path) -> Result<Manifest> {
-    init_secured(dir, lines, binary, false)
-}
-
-/// Copies off loopback always speak TLS. With `all_tls`, the others do too.
-fn init_secured(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
-    check_apart(lines.iter().map(|file| &file.line))?;
-    let lines_dir = claim(dir)?;
-    // The manifest is written last, so none of these disks has been used.
-    write_plant(dir, lines, binary, all_tls).inspect_err(|_| drop(fs::remove_dir_all(lines_dir)))
+/// Makes a plant of these lines. With `shares`, it is split by address.
+pub fn init_lines(dir: &Path, lines: &[LineFile], shares: bool, binary: &Path) -> Result<Manifest> {
+    NewPlant { lines, binary, all_tls: false, shares, options: None }.make(dir)
 }
 
 /// Checks that lines can run side by side.
@@ -262,25 +256,55 @@ fn claim(dir: &Path) -> Result<PathBuf> {
     }
 }
 
-fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
-    let plant = PlantDir::new(dir.canonicalize()?);
-    let binary = std::path::absolute(binary)?;
-    let signers =
-        (provision::arbiter(&plant)?.public(), Some(provision::plant_key(&plant)?.public()));
-    let token = provision::new_api_token();
-    lines.par_iter().try_for_each(|file| file.write(&plant, signers, &token))?;
+struct NewPlant<'a> {
+    lines: &'a [LineFile],
+    binary: &'a Path,
+    /// Copies off loopback always speak TLS. With this, the others do too.
+    all_tls: bool,
+    shares: bool,
+    /// What it was generated from.
+    options: Option<&'a PlantOptions>,
+}
 
-    let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
-    let mut processes: Vec<_> = processes.collect();
-    credentials::certify(dir, &mut processes, |copy| copy.needs_tls(all_tls))?;
-    let mut manifest = Manifest { token, console: String::new(), processes };
-    manifest.note_realms(dir)?;
-    manifest.renew_console_link(dir)?;
-    write_lists(dir, &manifest)?;
-    if lines.iter().all(|file| AdapterKind::all_of(&file.line).next().is_none()) {
-        return Ok(manifest);
+impl NewPlant<'_> {
+    fn make(&self, dir: &Path) -> Result<Manifest> {
+        check_apart(self.lines.iter().map(|file| &file.line))?;
+        let mut ours = vec![claim(dir)?];
+        let others = [PlantDir::new(dir).adapters(), dir.join(OPTIONS_FILE)];
+        let others = others.into_iter().chain(shares::folders_of_a_split(dir));
+        ours.extend(others.filter(|it| !it.exists()));
+        // The manifest is written last, so none of these disks has been used.
+        self.write(&dir.canonicalize()?).inspect_err(|_| {
+            for path in ours.iter().rev() {
+                _ = fs::remove_dir_all(path).or_else(|_| fs::remove_file(path));
+            }
+        })
     }
-    let mut credentials = Credentials::open(dir, None)?;
-    credentials.provide_adapters(&binary)?;
-    Ok(credentials.manifest().clone())
+
+    fn write(&self, dir: &Path) -> Result<Manifest> {
+        let (plant, binary) = (PlantDir::new(dir), std::path::absolute(self.binary)?);
+        let signers =
+            (provision::arbiter(&plant)?.public(), Some(provision::plant_key(&plant)?.public()));
+        let token = provision::new_api_token();
+        self.lines.par_iter().try_for_each(|file| file.write(&plant, signers, &token))?;
+
+        let lines = self.lines.iter().map(|file| &file.line);
+        let processes = lines.clone().flat_map(|line| Process::all_of(line, &plant, &binary));
+        let mut processes: Vec<_> = processes.collect();
+        credentials::certify(dir, &mut processes, |copy| copy.needs_tls(self.all_tls))?;
+        let mut manifest = Manifest { token, console: String::new(), processes };
+        manifest.note_realms(dir)?;
+        manifest.renew_console_link(dir)?;
+        if lines.flat_map(AdapterKind::all_of).next().is_some() {
+            manifest.processes = Credentials::with_first_adapters(dir, &manifest, &binary)?;
+        }
+        if let Some(options) = self.options {
+            files::write_json(&dir.join(OPTIONS_FILE), options)?;
+        }
+        if self.shares {
+            manifest.processes.iter_mut().try_for_each(|it| move_to_share(dir, it, &binary))?;
+        }
+        write_lists(dir, &manifest)?;
+        Ok(manifest)
+    }
 }

@@ -21,12 +21,12 @@ use crate::{arbiter, files};
 const SHARES: &str = "hosts";
 const FIRST_DISKS: &str = "first-start";
 
-/// Where [`split_by_host`] puts a host's share.
+/// A host's share.
 pub fn share_dir(dir: &Path, host: IpAddr) -> PathBuf {
     dir.join(SHARES).join(host.to_string())
 }
 
-/// Where [`split_by_host`] puts the new disks of a host's nodes.
+/// The new disks of a host's nodes.
 pub fn first_start_dir(dir: &Path, host: IpAddr) -> PathBuf {
     dir.join(FIRST_DISKS).join(host.to_string())
 }
@@ -36,16 +36,8 @@ pub fn is_split(dir: &Path) -> bool {
     dir.join(SHARES).is_dir()
 }
 
-/// Moves the keys and disks of a plant that has never run into a share for each address. What stays
-/// is the operator's: the arbiter, the lines' public files and the manifest with its token.
-pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Result<Manifest> {
-    let dir = dir.canonicalize()?;
-    manifest.processes.iter_mut().try_for_each(|process| move_to_share(&dir, process, binary))?;
-    write_lists(&dir, &manifest)?;
-    Ok(manifest)
-}
-
-/// For a process that has never run.
+/// Moves the keys and disk of a process that has never run into the share of its address. What stays is the
+/// operator's: the arbiter, the lines' public files and the manifest with its token.
 pub(crate) fn move_to_share(dir: &Path, process: &mut Process, binary: &Path) -> Result<()> {
     let share = PlantDir::new(share_dir(dir, process.address));
     if process.is_node() {
@@ -58,6 +50,11 @@ pub(crate) fn move_to_share(dir: &Path, process: &mut Process, binary: &Path) ->
     }
     process.locate(&share, binary);
     Ok(())
+}
+
+/// The folders that splitting a plant makes.
+pub(super) fn folders_of_a_split(dir: &Path) -> [PathBuf; 2] {
+    [dir.join(SHARES), dir.join(FIRST_DISKS)]
 }
 
 /// Replaces the lists of the copies and of the processes: in any shares, and last of all in `dir`.
@@ -138,7 +135,7 @@ pub fn install_first_disks(share: &Manifest, source: &Path) -> Result<()> {
 }
 
 /// A volume that has just been formatted holds only `lost+found`, and is empty.
-fn has_files(dir: &Path) -> bool {
+pub(crate) fn has_files(dir: &Path) -> bool {
     let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
     entries.any(|entry| entry.file_name() != "lost+found")
 }
@@ -168,7 +165,7 @@ fn move_disk(from: &Path, to: &Path) -> Result<()> {
     Ok(fs::File::open(to)?.sync_all()?)
 }
 
-fn first_disk(source: &Path, process: &Process) -> PathBuf {
+pub(crate) fn first_disk(source: &Path, process: &Process) -> PathBuf {
     source.join(format!("{}.{}", process.line, process.id))
 }
 

@@ -54,17 +54,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (gateways, racks) = (args.gateway_hosts, args.rack_hosts);
     let hosts = Hosts { copies: args.hosts, gateways, racks, second_addresses };
     let binary = env::current_exe()?;
-    let mut manifest = if from.is_empty() {
-        init::init_on_hosts(&dir, &options, &hosts, &binary)?
+    let shares = shares || !hosts.copies.is_empty();
+    let manifest = if from.is_empty() {
+        init::init_on_hosts(&dir, &options, &hosts, shares, &binary)?
     } else {
         let mut lines = load_lines(&from, &options)?;
         prepare(&mut lines, &backup)?;
-        init::init_lines(&dir, &lines, &binary)?
+        init::init_lines(&dir, &lines, shares, &binary)?
     };
 
     let mut hosts_with_shares = BTreeSet::new();
-    if shares || !hosts.copies.is_empty() {
-        manifest = init::split_by_host(&dir, manifest, &binary)?;
+    if shares {
         hosts_with_shares.extend(manifest.processes.iter().map(|process| process.address));
     }
     let report = json!({

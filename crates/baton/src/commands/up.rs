@@ -96,7 +96,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let options = PlantOptions { history: options.history || options.lines == 1, ..options };
         match lines.is_empty() {
             true => init::init(dir, &options, &binary)?,
-            false => init::init_lines(dir, &lines, &binary)?,
+            false => init::init_lines(dir, &lines, false, &binary)?,
         };
         output.say(format!("Wrote a new plant to {}.", dir.display()));
     }

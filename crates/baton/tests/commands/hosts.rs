@@ -113,3 +113,16 @@ fn a_run_in_which_a_host_is_replaced_can_be_audited() {
     }
     assert!(review["outages"][0]["gaps_ms"]["holder"][0].is_number(), "{review:#}");
 }
+
+#[test]
+fn a_plant_whose_shares_could_not_be_written_is_no_plant_and_is_made_by_a_repeat() {
+    let site = Site::new();
+    let init = format!("init plant {SMALL} {} --history --shares", site.base());
+    fs::create_dir(site.path("plant")).unwrap();
+    fs::write(site.path("plant/first-start"), "in the way").unwrap();
+    site.fails(&init, "cannot move");
+    site.fails("check plant", "there is no plant");
+    fs::remove_file(site.path("plant/first-start")).unwrap();
+    site.ok(&init);
+    site.ok("check plant");
+}

@@ -164,10 +164,28 @@ fn a_line_whose_gateway_is_on_another_machine_is_removed_only_once_its_rack_read
     let works = Works::start(&[north(), south().with(0, "g1")]);
     works.wait_until_open(0);
     works.supervisor.stop_all(Duration::ZERO);
-    fs::remove_dir_all(works.site.path("plant/lines/south/g1/data")).unwrap();
+    let data = works.site.path("plant/lines/south/g1/data");
+    fs::remove_dir_all(&data).unwrap();
     works.site.fails("line remove south --yes", "an output is still on");
+    // What `rsync --remove-source-files` leaves, and what a newcomer's share has.
+    let first_disk = format!("plant/first-start/{}/south.g1", works.site.address(14));
+    for empty in [works.site.path(&first_disk), data] {
+        fs::create_dir_all(empty).unwrap();
+        works.site.fails("line remove south --yes", "an output is still on");
+    }
     works.racks[0].state().put(0, 0);
     works.site.ok("line remove south --yes");
+}
+
+#[test]
+fn a_line_that_refuses_our_token_is_not_taken_for_a_stopped_one() {
+    let works = Works::start(&[north(), south()]);
+    works.copy_the_directory();
+    let (other, mut manifest) = (works.site.path("other"), works.site.manifest());
+    manifest = manifest.located(&other, "baton".as_ref()).unwrap();
+    manifest.token = "replaced".into();
+    manifest.save(&other).unwrap();
+    works.site.fails("line remove south --yes --plant other", "south is running");
 }
 
 #[test]
