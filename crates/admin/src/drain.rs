@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Job, LINES_AT_ONCE, LineClient, MachineLoss, MachineStatus, Status, Work};
-use crate::machines::agreed;
+use crate::machines::{agreed, nodes_on};
 use crate::manifest::{Manifest, Process};
 
 /// Each order is recorded, and takes a few cycles to show.
@@ -71,17 +71,11 @@ impl Drain<'_> {
         }
     }
 
-    /// Each comes with its own name for the machine: one that names no `host` knows it by its address.
+    /// Each comes with its own name for the machine.
     fn concerned(self, lines: &[&str]) -> Result<Vec<(LineClient, String)>> {
         let nodes = || self.manifest.nodes().filter(|node| lines.contains(&&*node.line));
-        let named = Vec::from_iter(self.manifest.nodes().filter(|it| it.machine() == self.machine));
-        let is_unnamed = |node: &Process| node.machine() == node.address.to_string();
-        let is_beside = |node: &Process| {
-            named
-                .iter()
-                .any(|it| it.address == node.address && (is_unnamed(it) || is_unnamed(node)))
-        };
-        let there = nodes().filter(|node| node.machine() == self.machine || is_beside(node));
+        let there = nodes_on(self.machine, &Vec::from_iter(self.manifest.nodes()));
+        let there = there.into_iter().filter(|node| lines.contains(&&*node.line));
         let lines = BTreeSet::from_iter(there.map(|node| (&node.line, node.machine())));
         let known = BTreeSet::from_iter(nodes().map(Process::machine));
         let more = if known.len() > 12 { ", and more" } else { "" };

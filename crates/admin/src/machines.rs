@@ -1,10 +1,11 @@
 //! A plant's machines, put together from what the copies of its lines say.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
 use crate::client::{Job, MachineLoss, MachineStatus, State, Status};
+use crate::manifest::Process;
 use crate::survey::LineSurvey;
 
 /// One machine, over all lines.
@@ -45,6 +46,31 @@ pub fn machines(lines: &[LineSurvey]) -> BTreeMap<String, MachineSurvey> {
         }
     }
     all
+}
+
+/// The nodes on the machine of this name, whatever their own lines call it. Lines that share an address share its machine,
+/// unless a line gives that address two names: it then stands in for several machines.
+pub fn nodes_on<'a>(machine: &str, nodes: &[&'a Process]) -> Vec<&'a Process> {
+    let is_one_machine = |address| {
+        let named = nodes.iter().filter(|it| it.address == address && it.host.is_some());
+        let names = BTreeSet::from_iter(named.clone().map(|it| (&it.line, &it.host)));
+        names.len() == BTreeSet::from_iter(named.map(|it| &it.line)).len()
+    };
+    let is_beside = |one: &Process, other: &Process| {
+        one.address == other.address
+            && (one.host.is_none() || other.host.is_none() || is_one_machine(one.address))
+    };
+    let mut names = BTreeSet::from([machine.to_owned()]);
+    loop {
+        let named =
+            Vec::from_iter(nodes.iter().copied().filter(|it| names.contains(&it.machine())));
+        let known = names.len();
+        let beside = nodes.iter().filter(|it| named.iter().any(|one| is_beside(one, it)));
+        names.extend(beside.map(|it| it.machine()));
+        if names.len() == known {
+            return named;
+        }
+    }
 }
 
 /// One line's machines, as its best informed copy sees them. The cost of a loss is the worst that any copy

@@ -51,7 +51,7 @@ pub struct Manner {
     yes: bool,
     /// Show the plan, and change nothing
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
     /// End as soon as new nodes must be started. Start them, and run the command again
     #[arg(long)]
     no_wait: bool,

@@ -116,3 +116,47 @@ fn a_gateway_starts_and_leaves_a_skid_safe_though_its_hosts_files_give_that_to_a
     works.apply("other", &south()).unwrap();
     assert_eq!(works.valve(0), 0);
 }
+
+#[test]
+fn a_machine_that_two_lines_name_differently_is_drained_and_replaced_on_both() {
+    let site = Site::new();
+    for (line, host, port, gateway) in [("north", "edge", 7400, 4), ("south", "io", 7420, 2)] {
+        let node = |kind, name, at, port: u16| {
+            let host = if at == 2 { host.into() } else { format!("m{at}") };
+            let (address, [lease, points, quiet]) =
+                (site.address(at), [1, 2, 3].map(|it| port + it));
+            format!(
+                "[[{kind}]]\nname = '{name}'\naddress = '{address}'\nhost = '{host}'
+                lease_port = {lease}\npoints_port = {points}\nquiet_port = {quiet}\n"
+            )
+        };
+        let mut file = format!("name = '{line}'\n");
+        for (name, at) in [("a", 1), ("b", 2), ("c", 3)] {
+            file += &format!("{}http_port = {port}\n", node("copy", name, at, port));
+        }
+        file += &node("gateway", "g1", gateway, port + 5);
+        file += "simulate = true\n[[unit]]\nname = 'T'\ngateways = ['g1']\nactuators = [{ name = 'V', safe = 0 }]";
+        fs::write(site.path(&format!("{line}.toml")), file).unwrap();
+    }
+    site.ok("init plant --from north.toml south.toml");
+    let supervisor = Supervisor::new(site.manifest(), &site.path("plant/output"));
+    let mut works = Works { supervisor, racks: Vec::new(), site };
+    works.restart();
+    works.site.fails("drain edge --wait 0s", "south: ");
+
+    for (line, node) in [("north", "b"), ("south", "b"), ("south", "g1")] {
+        works.supervisor.kill(&ProcessId::new(line, node)).unwrap();
+    }
+    // South takes one round more, for its gateway.
+    let new = works.site.address(5);
+    let replace = format!("replace plant edge {new} --yes --isolated --no-wait --json");
+    eventually(|| {
+        let report = works.run(&replace)?;
+        if report.contains(r#""applied":true"#) { Ok(()) } else { Err(report) }
+    });
+    let manifest = works.site.manifest();
+    let moved = manifest.nodes().filter(|it| it.address.to_string() == new);
+    let moved = Vec::from_iter(moved.map(|it| it.process_id().to_string()));
+    assert_eq!(moved, ["north/b", "south/b", "south/g1"]);
+    assert!(!works.site.path(&format!("plant/unfinished-replacement-{new}.json")).exists());
+}
