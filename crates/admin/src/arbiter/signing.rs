@@ -205,9 +205,11 @@ impl Arbiter {
     /// survivor has `applied`, so that is as good as a file.
     fn line_of(&self, petition: &Petition, applied: Option<SignedRevision>) -> Result<Line> {
         let dir = self.plant.line(&petition.line);
-        let line = load::line_unverified(&dir)?;
+        let ours = load::deed_in(&dir, dir.path()).map(|it| it.revision);
+        // The key's machine has the line's file, but none of its programs.
+        let line = ours.as_ref().map_or_else(|| Line::load_nodes(&dir.config()), |it| it.line())?;
         ensure!(line.name == petition.line, "the request is for another plant's line");
-        let ours = load::deed_in(&dir, dir.path()).map(|it| it.revision.number());
+        let ours = ours.map(|it| it.number());
         let needed = applied.filter(|_| !has_the_nodes_of(&line, petition));
         let later = needed
             .and_then(|it| load::verified_deed(&dir, &it.signed()?))

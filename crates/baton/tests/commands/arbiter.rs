@@ -119,6 +119,21 @@ fn carried_files_work_once_and_never_cover_a_second_outage() {
 }
 
 #[test]
+fn the_keys_machine_needs_none_of_the_lines_programs() {
+    let plant = crate::amounts::plant();
+    let site = &plant.site;
+    fs::create_dir_all(site.path("safe/lines/line-01")).unwrap();
+    fs::rename(site.path("plant/arbiter"), site.path("safe/arbiter")).unwrap();
+    copy_tree(&site.path("plant/lines/line-01/line.toml"), &site.path("safe/lines/line-01"));
+    plant.kill(&["a", "b"]);
+    site.wait_for_health("no_output");
+    site.ok(REQUEST);
+    site.ok("arbiter sign safe request.json --yes");
+    site.ok("arbiter deliver plant token.json");
+    plant.wait_for_command("g1", "c");
+}
+
+#[test]
 fn a_forged_altered_or_misdirected_token_does_nothing() {
     let plant = without_majority("--lines 2");
     let site = &plant.site;

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
+use std::path::Path;
 
 use serde::Deserialize;
 
 use super::error::{Checked, require};
 use super::file::{self, File, Node};
-use super::{names, pairs};
-use crate::{ClientCertificates, CopyConfig, GatewayConfig, Network, OpcUa, Sockets};
+use super::{ConfigError, bare, names, pairs, slips};
+use crate::{
+    ClientCertificates, CopyConfig, GatewayConfig, Line, Network, OpcUa, Sockets, read_text,
+};
 
 const HTTP_PORT: u16 = 7400;
 const LEASE_PORT: u16 = 7401;
@@ -17,6 +20,16 @@ const POINTS_PORT: u16 = 7402;
 const QUIET_PORT: u16 = 7403;
 const OPCUA_PORT: u16 = 4840;
 const MAX_GATEWAYS: usize = 16;
+
+impl Line {
+    /// Reads only the name, timing and nodes of the file at `path`, which takes no other file.
+    pub fn load_nodes(path: &Path) -> Result<Self, ConfigError> {
+        let text = read_text(path)?;
+        let file = toml::from_str(&text).map_err(|error| slips::explain(&text, error));
+        let line = file.and_then(|file| bare(&file, &|_| Ok(String::new())));
+        line.map_err(|mistake| mistake.locate(&path.display().to_string(), &text))
+    }
+}
 
 /// A node's address, or its address on each of two networks.
 #[derive(Clone, Copy, Deserialize)]
