@@ -36,13 +36,13 @@ impl Credentials {
     /// Unless its devices `are_isolated`, it fails where they have not been seen to take the safe state.
     pub async fn remove_line(&mut self, name: &str, are_isolated: bool) -> Result<PathBuf> {
         self.check_removable(name)?;
-        self.catch_up(None).await?;
         let running = those_running(self.manifest.copies(name)).await;
         ensure!(
             running.is_empty() || !is_split(&self.dir) && is_locked(&self.dir),
             "{name} is running, and not under a `baton up` here; nothing was changed: stop its copies, \
              and after `hold_ms` its gateways"
         );
+        self.catch_up(None).await?;
         self.check_seen_safe(name, |it| !are_isolated && !is_locked(&it.data))
             .context("nothing was changed")?;
         let line = self.last_of(name).await.ok();
