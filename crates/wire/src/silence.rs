@@ -11,6 +11,8 @@ use baton_model::{LocalTime, Network};
 use crate::MAX_DATAGRAM;
 use crate::probes::Probe;
 
+/// The padded heartbeats of the leases are longer than this, and are the only long datagrams on a standby's links.
+const NEARLY_FULL: usize = MAX_DATAGRAM - 100;
 /// Longer than a ring takes to reconverge, and than any burst of a congested network.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 /// On a link that is mostly idle, a datagram or two that were lost by chance can span any time.
@@ -54,7 +56,7 @@ impl Silence {
         // A network that has brought nothing at all has not been tried at full length.
         if self.of_all.network(now, STALE_AFTER).is_some() {
             self.of_full = Misses::default();
-        } else if length == MAX_DATAGRAM {
+        } else if length >= NEARLY_FULL {
             self.of_full.hear(now, network, is_first);
         }
         self.of_all.hear(now, network, is_first);

@@ -103,3 +103,15 @@ fn a_network_that_loses_only_full_datagrams_is_silent_until_it_brings_one() {
     assert_eq!((found[1], found[5]), (None, Some(Second)));
     assert_eq!(probe(&Network::BOTH), None);
 }
+
+#[test]
+fn a_padded_heartbeat_counts_as_a_full_datagram() {
+    let mut pair = Pair::connected();
+    let padding = Vec::from(baton_wire::Padding);
+    let found = (0..6).map(|_| {
+        let heartbeat = pair.seal(A, &padding).remove(0);
+        _ = pair.deliver_on(First, &heartbeat);
+        pair.run(20, &Network::BOTH)
+    });
+    assert_eq!(Vec::from_iter(found)[5], Some(Second));
+}
