@@ -118,7 +118,7 @@ fn devices(options: &Options, extra: u32) -> Option<String> {
             true => format!("\"{}\"", rack.ip()),
             false => addresses_of(rack.ip(), options),
         };
-        racks::table(&line, gateway, &address, rack.port())
+        racks::table(&line, gateway, &address, rack.port(), !options.partners.is_empty())
     };
     Some(line.sections().zip(&options.racks).map(table).collect())
 }

@@ -7,11 +7,13 @@ use baton_model::{Actuator, GatewayId, Line, PointId};
 const FULL_SCALE: u16 = 50_000;
 /// Above the outputs of any gateway.
 const HEARTBEAT: u16 = 1_000;
+/// Where a pair names its turn, so that the rack refuses a replaced writer.
+const TURN: u16 = 1_010;
 /// Enough for the whole poll of a usual gateway.
 const READS_AT_ONCE: u8 = 100;
 
 /// What a line's file says of one rack. `address` is in TOML.
-pub fn table(line: &Line, gateway: GatewayId, address: &str, port: u16) -> String {
+pub fn table(line: &Line, gateway: GatewayId, address: &str, port: u16, is_paired: bool) -> String {
     let config = line.behind(gateway);
     let mut sensors: Vec<_> = config.sensors.clone().map(PointId).collect();
     // What control reads takes few requests, and no running motor splits the write of the loops' outputs.
@@ -24,9 +26,10 @@ pub fn table(line: &Line, gateway: GatewayId, address: &str, port: u16) -> Strin
     let actuators: Vec<_> = actuators.into_iter().map(|it| it.name.as_str()).collect();
     let (inputs, outputs) = (channels(&sensors, "input"), channels(&actuators, "holding"));
     let (name, watchdog) = (&config.name, line.timing.hold.as_millis());
+    let turn = if is_paired { format!("turn = {TURN}\n") } else { String::new() };
     format!(
         "\n[[modbus]]\nname = \"{name}-rack\"\ngateway = \"{name}\"\nsimulate = true\n\
-         address = {address}\nport = {port}\nheartbeat = {HEARTBEAT}\nwatchdog_ms = {watchdog}\n\
+         address = {address}\nport = {port}\nheartbeat = {HEARTBEAT}\n{turn}watchdog_ms = {watchdog}\n\
          reads_at_once = {READS_AT_ONCE}\ninputs = [\n{inputs}]\noutputs = [\n{outputs}]\n"
     )
 }

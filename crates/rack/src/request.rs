@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_model::modbus::Table;
 
@@ -41,6 +41,8 @@ pub struct Origin {
     pub answers: usize,
     /// How long ago the connection was opened or last had an answer.
     pub idle: Duration,
+    /// When it was opened.
+    pub opened_at: Instant,
 }
 
 impl Request {
@@ -135,7 +137,13 @@ pub(crate) mod tests {
     use super::*;
 
     pub fn from(address: [u8; 4]) -> Origin {
-        Origin { from: address.into(), unit: 1, answers: 0, idle: Duration::ZERO }
+        Origin {
+            from: address.into(),
+            unit: 1,
+            answers: 0,
+            idle: Duration::ZERO,
+            opened_at: Instant::now(),
+        }
     }
 
     #[test]

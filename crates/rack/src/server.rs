@@ -85,6 +85,7 @@ struct Client {
     stream: TcpStream,
     from: IpAddr,
     answers: usize,
+    opened_at: Instant,
     busy_at: Instant,
     unserved: Vec<u8>,
     unsent: Vec<u8>,
@@ -94,7 +95,15 @@ impl Client {
     fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let (from, busy_at) = (stream.peer_addr()?.ip(), Instant::now());
-        Ok(Self { stream, from, answers: 0, busy_at, unserved: Vec::new(), unsent: Vec::new() })
+        Ok(Self {
+            stream,
+            from,
+            answers: 0,
+            opened_at: busy_at,
+            busy_at,
+            unserved: Vec::new(),
+            unsent: Vec::new(),
+        })
     }
 
     /// Answers what one read brings, once the last answers have left. An error ends the connection.
@@ -138,7 +147,13 @@ impl Client {
         device: &Mutex<impl Device>,
     ) -> io::Result<()> {
         let idle = std::mem::replace(&mut self.busy_at, Instant::now()).elapsed();
-        let origin = Origin { from: self.from, unit, answers: self.answers, idle };
+        let origin = Origin {
+            from: self.from,
+            unit,
+            answers: self.answers,
+            idle,
+            opened_at: self.opened_at,
+        };
         let answer = match Request::parse(body, origin) {
             Ok(request) => lock(device).answer(&request)?,
             Err(code) => {

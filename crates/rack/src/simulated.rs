@@ -16,6 +16,8 @@ use crate::{Registers, Request, Watchdog};
 
 /// It bounds the steps that a request may have to wait for.
 const LONGEST_NAP: Duration = Duration::from_secs(1);
+/// A pair that has named no turn for so long may have become a single gateway.
+const UNPAIRED_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Simulated {
     registers: Registers,
@@ -38,6 +40,7 @@ struct Turns {
     /// The epoch and turn that each sender has last named.
     named: BTreeMap<IpAddr, Vec<u16>>,
     highest: Vec<u16>,
+    named_at: Instant,
 }
 
 impl Simulated {
@@ -45,7 +48,12 @@ impl Simulated {
     pub fn new(line: &Line, section: GatewayId, device: &modbus::Device, log: Log) -> Self {
         let mut inputs = device.inputs.runs().to_vec();
         inputs.sort_by_key(|run| run.points.start);
-        let turns = |register| Turns { register, named: BTreeMap::new(), highest: Vec::new() };
+        let turns = |register| Turns {
+            register,
+            named: BTreeMap::new(),
+            highest: Vec::new(),
+            named_at: Instant::now(),
+        };
         let mut rack = Self {
             registers: Registers::default(),
             process: Simulator::new(line, section, section.0.into()),
@@ -145,9 +153,15 @@ impl Device for Simulated {
 impl Turns {
     fn admit(&mut self, write: &Request) -> bool {
         let place = (Table::Holding, self.register, TURN_REGISTERS);
-        if (write.table, write.first, write.count) == place && write.written >= self.highest {
+        if (write.table, write.first, write.count) != place {
+            // A gateway that has lost its partner names none. A write that was held up is on an older connection.
+            if write.origin.opened_at > self.named_at && self.named_at.elapsed() > UNPAIRED_AFTER {
+                return true;
+            }
+        } else if write.written >= self.highest {
             self.highest.clone_from(&write.written);
             self.named.insert(write.origin.from, write.written.clone());
+            self.named_at = Instant::now();
         }
         self.named.get(&write.origin.from) == Some(&self.highest)
     }

@@ -155,7 +155,8 @@ impl Taken {
             manners: manners(table)?,
             heartbeat: table.heartbeat,
             watchdog: table.watchdog_ms.map(millis),
-            turn: table.turn,
+            // A generated line may lose a partner with no other edit.
+            turn: table.turn.filter(|_| line.partner(gateway).is_some() || !table.simulate),
             lap: table.lap,
             reads_at_once: table.reads_at_once.map_or(1, |it| it.get().into()),
             has_one_connection: table.one_connection,
