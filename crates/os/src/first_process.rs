@@ -6,7 +6,7 @@
 use std::{io, process};
 
 use nix::errno::Errno;
-use nix::sys::signal::{SigSet, SigmaskHow, Signal, kill};
+use nix::sys::signal::{SigHandler, SigSet, SigmaskHow, Signal, kill, signal};
 use nix::sys::signalfd::SignalFd;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{ForkResult, Pid, fork};
@@ -28,6 +28,9 @@ pub fn step_aside() -> io::Result<()> {
     if process::id() != 1 {
         return Ok(());
     }
+    #[allow(unsafe_code)]
+    // SAFETY: no handler is installed. An entry script may have ignored this signal, and none would then be sent.
+    unsafe { signal(Signal::SIGCHLD, SigHandler::SigDfl) }?;
     // They are blocked first, so that none is dropped between the fork and the parent's first wait.
     let awaited = SigSet::from_iter(PASSED_ON) | Signal::SIGCHLD;
     let usual = awaited.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
@@ -43,14 +46,14 @@ pub fn step_aside() -> io::Result<()> {
 /// Gives the child's status, once it has ended.
 fn attend(child: Pid, signals: &SignalFd) -> io::Result<i32> {
     loop {
-        let signal = match signals.read_signal() {
-            Ok(Some(signal)) => signal,
+        let received = match signals.read_signal() {
+            Ok(Some(received)) => received,
             Ok(None) | Err(Errno::EINTR) => continue,
             Err(error) => return Err(error.into()),
         };
-        let kind = Signal::try_from(signal.ssi_signo.cast_signed())?;
+        let kind = Signal::try_from(received.ssi_signo.cast_signed())?;
         // A terminal sends Ctrl-C to the child too, and a second one would mean "do not wait".
-        let is_from_terminal = kind == Signal::SIGINT && signal.ssi_code == libc::SI_KERNEL;
+        let is_from_terminal = kind == Signal::SIGINT && received.ssi_code == libc::SI_KERNEL;
         if kind != Signal::SIGCHLD && !is_from_terminal {
             kill(child, kind)?;
         }
