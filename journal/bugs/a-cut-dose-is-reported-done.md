@@ -6,6 +6,6 @@
 
 **Fix.** The same: the safe state that fell due first is taken first, and the verdict waits for the device.
 
-**Test.** `a_dose_that_was_to_outlast_the_hold_is_cut_by_the_safe_state_however_late_that_comes`.
+**Test.** `a_dose_that_was_to_outlast_the_hold_is_cut_by_the_safe_state_unless_it_may_have_run_too_long`.
 
 **Cost.** None.

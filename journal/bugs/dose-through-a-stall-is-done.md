@@ -8,6 +8,6 @@
 open only until it was last known to be.
 
 **Test.** `a_dose_whose_end_falls_in_a_stall_is_cut_whether_or_not_the_watchdog_closed_it`,
-`a_dose_that_was_to_outlast_the_hold_is_cut_by_the_safe_state_however_late_that_comes`.
+`a_dose_that_was_to_outlast_the_hold_is_cut_by_the_safe_state_unless_it_may_have_run_too_long`.
 
 **Cost.** None.

@@ -177,13 +177,29 @@ impl Dose {
         let uncovered = self.covered_until.filter(|&until| until < ending.at).zip(self.opened);
         let (ran, cut) = match uncovered {
             Some(_) if cut == Some(Cut::Late) => (ran, cut),
+            // The gateway has not seen it close, so it did not end it.
+            Some(_) if self.closed.is_none() && self.given_up == Some(Cut::SafeState) => (ran, cut),
             // Without a later permit, which is at most a cycle away, nobody knows what ended it.
             Some((until, opened)) => (ran.min(until - opened.latest), Some(self.given_up?)),
             None => (ran, cut),
         };
+        let (ran, cut) = match (cut, self.overrun(ending)) {
+            // These say that it ran for no longer than was asked.
+            (Some(Cut::Interlock | Cut::SafeState | Cut::Revision), Some(most)) => {
+                (most, Some(Cut::Late))
+            }
+            _ => (ran, cut),
+        };
         let is_unconfirmed = cut.is_none() && !self.timekeepers.have_vouched();
         let is_logged = self.logged == Some((ran, cut, is_unconfirmed));
         Some(Ended { action: self.action.clone(), ran, cut, is_unconfirmed, is_logged })
+    }
+
+    /// The longest that it may have run, if that is too long.
+    fn overrun(&self, ending: Ending) -> Option<Duration> {
+        let most = self.closed?.latest.max(ending.at) - self.opened?.earliest;
+        let most = most + self.timekeepers.lost_by_most();
+        (most > self.action.duration + ON_TIME).then_some(most)
     }
 
     /// Its actuator is not free meanwhile, or the next dose would take that opening for its own.

@@ -23,6 +23,10 @@ const PATIENCE_FOR_THE_LAST_HOPE: Duration = Duration::from_secs(2);
 /// That leaves room for a few lost questions.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
+/// Over a whole dose two clocks may part by this much, as each may be out by [`ON_TIME`], and by one part in so many.
+const APART_AT_MOST: Duration = ON_TIME.saturating_mul(2);
+const SOUND_TO: u32 = 1_000;
+
 /// A copy's stamp, and one of ours that it had been given by then.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Testimony {
@@ -69,6 +73,8 @@ struct Witness {
     /// Since when it has been silent on a question that another has answered.
     behind_since: Option<LocalTime>,
     pace: Option<Pace>,
+    /// Where its pace first began, in its present life.
+    first: Option<Pace>,
 }
 
 /// The stretch between two of our questions, over which one life of a copy has kept pace with our clock.
@@ -82,16 +88,18 @@ struct Pace {
 }
 
 impl Pace {
-    /// Takes an answer that has arrived at `now`. Drift is no excuse here: it could as well be a freeze or a jump.
+    /// Whether both clocks have run as far since its last answer, to within `leeway`, by one that has arrived at `now`.
+    fn agrees(&self, now: Stamp, question: Stamp, theirs: Stamp, leeway: Duration) -> bool {
+        let spans = theirs.since(self.theirs).zip(now.since(self.until));
+        let least = question.since(self.heard).unwrap_or_default().saturating_sub(leeway);
+        spans.is_some_and(|(by_theirs, most)| (least..=most + leeway).contains(&by_theirs))
+    }
+
+    /// Takes such an answer. Drift is no excuse here: it could as well be a freeze or a jump.
     fn after(last: Option<Self>, now: Stamp, question: Stamp, theirs: Stamp) -> Self {
-        let has_kept_pace = |last: &Self| {
-            let spans = theirs.since(last.theirs).zip(now.since(last.until));
-            let least = question.since(last.heard).unwrap_or_default().saturating_sub(ON_TIME);
-            spans.is_some_and(|(by_theirs, most)| (least..=most + ON_TIME).contains(&by_theirs))
-        };
         match last {
             Some(last) if question.precedes(last.until) => last,
-            Some(last) if has_kept_pace(&last) => {
+            Some(last) if last.agrees(now, question, theirs, ON_TIME) => {
                 Self { until: question, theirs, heard: now, ..last }
             }
             _ => Self { from: question, until: question, theirs, heard: now },
@@ -101,8 +109,18 @@ impl Pace {
 
 impl Witness {
     fn new(answered: Stamp) -> Self {
-        let (bound, lost, behind_since, pace) = Default::default();
-        Self { bound, lost, answered, behind_since, pace }
+        let (bound, lost, behind_since, pace, first) = Default::default();
+        Self { bound, lost, answered, behind_since, pace, first }
+    }
+
+    /// Small differences add up, so it vouches for no more once the two clocks have parted over the whole dose.
+    fn note_answer(&mut self, start: Option<Pace>, now: Stamp, question: Stamp, theirs: Stamp) {
+        let next = Pace::after(self.pace.or(start), now, question, theirs);
+        self.first.take_if(|first| first.theirs.boot() != theirs.boot());
+        let first = *self.first.get_or_insert(next);
+        let leeway = APART_AT_MOST + now.since(first.until).unwrap_or_default() / SOUND_TO;
+        let has_parted = !first.agrees(now, question, theirs, leeway);
+        self.pace = Some(if has_parted { Pace { from: next.until, ..next } } else { next });
     }
 
     fn is_awaited(&self, now: LocalTime) -> bool {
@@ -190,7 +208,7 @@ impl Timekeepers {
         };
         let start = self.pings.take_start(said);
         self.witnesses.entry(said.copy).and_modify(|witness| {
-            witness.pace = Some(Pace::after(witness.pace.or(start), now, question, said.theirs));
+            witness.note_answer(start, now, question, said.theirs);
         });
         let mut until = self.vouched_until.or(self.first_question).unwrap_or(now);
         let paces = || self.witnesses.values().filter_map(|witness| witness.pace);
