@@ -48,6 +48,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Gateways in pairs](decisions/gateways-in-pairs.md): the holder chooses which of two gateways writes, by short permits, so that a switch needs no election. *Current.*
 - [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Partly replaced by [reading first](decisions/a-new-writer-reads-first.md): its timers' times.*
 - [A new writer reads first](decisions/a-new-writer-reads-first.md): a turn's first write waits for the answer to a read, so a device that serves its connections in turn may stall for any time. *Partly replaced by [a host holds no write](decisions/a-host-holds-no-write.md).*
+- [One verdict for each device](decisions/one-verdict-for-each-device.md): until a new writer has written a device, the holder judges its stops by the commands that could stand there, and an idle rack is no tripped one. *Current.*
 - [Draining a machine](decisions/draining-a-machine.md): a drained node gives its work away once and then goes last, until it restarts. *Current.*
 - [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
 - [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by [leaving a silent spare out](decisions/a-silent-spare-is-left-out.md): it was taken back, since batches were held after single faults.*

@@ -114,6 +114,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A starting copy backs a claimant late](a-starting-copy-backs-a-claimant-late.md)
 - [A long recipe slowed a step with many alarms](a-long-recipe-slows-a-step-with-many-alarms.md)
 - [A line's first start counted as lost memory](a-first-start-counts-as-lost-memory.md)
+- [A second network's lease port is not tried](a-second-networks-lease-port-is-not-tried.md)
 
 ### Security, crashes and hangs
 
@@ -154,6 +155,13 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A sound new rack spoils a planned switch](a-sound-new-rack-spoils-a-planned-switch.md)
 - [A spare remembers an old rest](a-spare-remembers-an-old-rest.md)
 - [A pair's switch ends a force](a-pairs-switch-ends-a-force.md)
+- [A switch trips an idle pump on a sound rack](a-switch-trips-an-idle-pump-on-a-sound-rack.md)
+- [One rack's reset trips another's idle pump](one-racks-reset-trips-anothers-idle-pump.md)
+- [A planned switch latches a barely open loop](a-planned-switch-latches-a-barely-open-loop.md)
+- [A paused port reopens a shut valve](a-paused-port-reopens-a-shut-valve.md)
+- [A switch in doubt moves a dosing valve](a-switch-in-doubt-moves-a-dosing-valve.md)
+- [A failover in a dose trips an idle pump](a-failover-in-a-dose-trips-an-idle-pump.md)
+- [A planned switch trips a restarted pump](a-planned-switch-trips-a-restarted-pump.md)
 
 ### An epoch falls, or output is late
 
@@ -163,6 +171,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A pair's blank gateway took no survivor's commands](a-blank-gateway-takes-no-survivors-commands.md)
 - [A new pair's first rack is never driven](a-new-pairs-first-rack-is-never-driven.md)
 - [`baton switch` needed a majority that had caught up](a-switch-needs-a-majority-that-has-caught-up.md)
+- [A last writer kills itself](a-last-writer-kills-itself.md)
 
 ### An answer is wrong
 
@@ -182,11 +191,13 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A slow rack made a new writer seem dead](a-slow-rack-makes-a-new-writer-seem-dead.md)
 - [A switch undoes a move at a slow rack](a-switch-undoes-a-move-at-a-slow-rack.md)
 - [A switch shows an old reading as new](a-switch-shows-an-old-reading-as-new.md)
+- [Failovers shorten a timed dose](failovers-shorten-a-timed-dose.md)
 
 ### Security, crashes and hangs
 
 - [A second reading of halts, pairs and their limits: four fixes, and two limits that were bugs](a-second-reading-of-halts-pairs-and-limits.md)
 - [Two false alarms on paired lines](two-false-alarms-on-paired-lines.md)
+- [A container outlives its dead gateway](a-container-outlives-its-dead-gateway.md)
 
 ## Survivors and the arbiter
 
@@ -425,6 +436,10 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A cached heartbeat hides a successor](a-cached-heartbeat-hides-a-successor.md)
 - [A second read-back drops a saved move](a-second-read-back-drops-a-move.md)
 - [A recalled write shuts a valve](a-recalled-write-shuts-a-valve.md)
+- [A slow rack's trip is undone](a-slow-racks-trip-is-undone.md)
+- [A gateway takes its own heartbeat for another's](a-gateway-takes-its-own-heartbeat-for-anothers.md)
+- [A gateway's restart trips an idle pump](a-gateways-restart-trips-an-idle-pump.md)
+- [A held valve that fails open restarts unasked](a-held-valve-that-fails-open-restarts-unasked.md)
 
 ### An epoch falls, or output is late
 
@@ -481,6 +496,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A revision starts a dose again](a-revision-starts-a-dose-again.md)
 - [A moved rack cuts its neighbour's dose](a-moved-rack-cuts-its-neighbours-dose.md)
 - [A dead new rack with one connection cuts a dose on its neighbour](a-dead-one-connection-rack-cuts-a-dose.md)
+- [A gateway's restart strokes a resting valve](a-gateways-restart-strokes-a-resting-valve.md)
 
 ### An answer is wrong
 
@@ -498,6 +514,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A dose takes the last one's opening for its own](a-dose-takes-the-last-ones-opening-for-its-own.md)
 - [A first dose was called a repeat](a-first-dose-is-called-a-repeat.md)
 - [A jump of a gateway's clock passes a short dose](a-jump-of-a-gateways-clock-passes-a-short-dose.md)
+- [A fast clock calls a short dose done](a-fast-clock-calls-a-short-dose-done.md)
+- [An overdose is called cut short](an-overdose-is-called-cut-short.md)
 
 ### Security, crashes and hangs
 
@@ -1239,6 +1257,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [`baton up` hangs while nobody reads its output](up-hangs-on-its-output.md)
 - [A node or an adapter cannot end while nobody reads its diagnostics](sigterm-hangs-on-stalled-diagnostics.md)
 - [`baton up --respawn` gives a node up after one failed start](up-gives-up-respawning.md)
+- [systemd does not hear a contained node](systemd-does-not-hear-a-contained-node.md)
 
 ## Access and keys
 

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Hearsay, Heartbeat, HolderHistory, Parcel, Permit, StateId};
 
 /// A message between a line's drivers and gateways.
+#[expect(clippy::large_enum_variant, reason = "most messages are scans, and none is stored")]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// About who may drive.
@@ -138,6 +139,11 @@ pub struct Scan {
     pub sample: Sample,
     /// How old the oldest good reading already was when the sample was taken.
     pub input_lag: Duration,
+    /// How long after its cycle's beginning a spare took it.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    pub into_its_cycle: Duration,
+    /// The positions in its read-back that may only show the last writes of its partner, or of its earlier life.
+    pub inherited: Vec<u16>,
     /// Whether the command for it is still owed.
     pub awaits_command: bool,
     /// Whether it is a pair's writer that has left a device's only connection for want of the holder's word.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_control::Patch;
 use baton_lease::{Proof, Turn};
-use baton_model::{Actuator, GatewayId, Line, Stamp, Timing};
+use baton_model::{GatewayId, Line, Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
 use crate::StateId;
@@ -91,15 +91,10 @@ pub(crate) fn oldest_quote_for_a_switch(timing: &Timing) -> Duration {
     timing.usable_lease() * 3 / 4
 }
 
-/// Where a watchdog or a reset puts an actuator.
-pub(crate) fn stop_of(actuator: &Actuator) -> f32 {
-    actuator.fallback().unwrap_or(0.0)
-}
-
-/// The position of each motor of a gateway's section, and where a stop puts it.
-pub(crate) fn motors_behind(line: &Line, gateway: GatewayId) -> impl Iterator<Item = (usize, f32)> {
+/// The position of each motor of a gateway's section.
+pub(crate) fn motors_behind(line: &Line, gateway: GatewayId) -> impl Iterator<Item = usize> {
     let ids = line.behind(gateway).actuators.clone();
+    let first = ids.start;
     let own = line.motors.iter().map(|motor| motor.actuator.0).filter(move |id| ids.contains(id));
-    let first = line.behind(gateway).actuators.start;
-    own.map(move |id| (usize::from(id - first), stop_of(&line.actuators[usize::from(id)])))
+    own.map(move |id| usize::from(id - first))
 }

@@ -6,7 +6,7 @@ use crate::{GatewayId, Line, Loop, PointKind, Target};
 
 impl Line {
     /// Keeps the nodes, the actuators, the alarms, and what this gateway's devices or simulated process are made from:
-    /// its sensors, their responses, and the loops that stroke its actuators.
+    /// its sensors, their responses, and the loops and motors that move its actuators.
     ///
     /// What is left can make no section, digest or transition. Those need the whole line.
     pub fn keep_only_the_part_of(&mut self, gateway: GatewayId) {
@@ -20,7 +20,8 @@ impl Line {
             take(&mut self.catalog),
             Vec::from_iter(self.loops.extract_if(.., is_anothers)),
             Vec::from_iter(responses.extract_if(.., |it| !sensors.contains(&it.sensor.0))),
-            (take(&mut self.motors), take(&mut self.calculations), take(&mut self.programs)),
+            Vec::from_iter(self.motors.extract_if(.., |it| !actuators.contains(&it.actuator.0))),
+            (take(&mut self.calculations), take(&mut self.programs)),
             (take(&mut self.batch_units), take(&mut self.sources), take(&mut self.graphics)),
             (take(&mut self.renewals), take(&mut self.renumbered_trips)),
         );

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Deadline, Epoch, PointId, Sharing};
+use crate::{Account, ActuatorId, Deadline, Epoch, GatewayId, Line, Motor, PointId, Sharing};
 
 /// Two outputs this close, in percent, are the same but for a device's rounding.
 pub const ROUNDING: f32 = 0.5;
@@ -169,6 +169,8 @@ pub struct Found {
     /// Whether anything but the gateway's orders may have put it there. If not, and it is not
     /// where it was commanded to be, then the command never arrived.
     pub has_moved: bool,
+    /// Whether a write of the partner's, or of an earlier life, may be all that has moved it. Only the holder knows those.
+    pub is_inherited: bool,
 }
 
 /// An actuator's arrival at a value, and the times between which that happened.
@@ -189,4 +191,19 @@ pub struct Move<T> {
 /// Whether an output stands at its safe value.
 pub fn stands_safe(value: f32, safe: f32) -> bool {
     (value - safe).abs() <= SAFE_WITHIN
+}
+
+impl Line {
+    /// By position: where a watchdog, a reset or its device's own interlock leaves each of a gateway's actuators.
+    pub fn stops_behind(&self, gateway: GatewayId) -> Vec<f32> {
+        let ids = self.behind(gateway).actuators.clone();
+        let mut stops =
+            Vec::from_iter(ids.clone().map(|id| self.actuators[usize::from(id)].fallback()));
+        for &Motor { actuator: ActuatorId(id), fails_open, .. } in &self.motors {
+            if fails_open && ids.contains(&id) {
+                stops[usize::from(id - ids.start)].get_or_insert(100.0);
+            }
+        }
+        stops.into_iter().map(|stop| stop.unwrap_or(0.0)).collect()
+    }
 }

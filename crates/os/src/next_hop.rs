@@ -50,6 +50,23 @@ impl NextHop {
         let result = unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCGARP as _, &mut request) };
         result == 0 && request.arp_flags & libc::ATF_COM != 0
     }
+
+    /// Whether its port makes no checksums. One that does not say is taken to.
+    #[allow(unsafe_code, reason = "no library asks this without netlink")]
+    pub fn leaves_checksums_to_the_host(&self, socket: BorrowedFd<'_>) -> bool {
+        const GET_CHECKSUM_OFFLOAD: u32 = 0x16;
+        let mut question = [GET_CHECKSUM_OFFLOAD, 0];
+        let mut ifr_name = [0; libc::IFNAMSIZ];
+        for (place, byte) in ifr_name.iter_mut().zip(self.interface.bytes()) {
+            *place = byte as _;
+        }
+        let ifr_ifru = libc::__c_anonymous_ifr_ifru { ifru_data: question.as_mut_ptr().cast() };
+        let mut request = libc::ifreq { ifr_name, ifr_ifru };
+        // SAFETY: the kernel reads the request, and reads and writes the question, which both outlive the call.
+        let result =
+            unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) };
+        result == 0 && question[1] == 0
+    }
 }
 
 impl fmt::Display for NextHop {

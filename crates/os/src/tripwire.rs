@@ -4,7 +4,7 @@
 //! kernel, which first delivers any signal that is due. So the first timer signals that thread, and
 //! the handler resets the connection if the write has yet to leave. But TCP itself sends a lost write again after
 //! 200 ms, whatever its timeouts say, and a frozen process cannot stop it. So the second timer kills the process
-//! before then, however long the permit is: a repeat could wait in this host until after any permit.
+//! before then, unless TCP will have given up within the permit.
 //!
 //! No such timer kills process 1 of a container, so see [`crate::first_process`].
 
@@ -18,7 +18,6 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 use baton_model::Deadline;
-use baton_model::modbus::LONGEST_PAIRED_TIMEOUT;
 use libc::{c_int, c_void};
 use nix::errno::Errno;
 use nix::sys::time::TimeSpec;
@@ -26,12 +25,12 @@ use nix::sys::time::TimeSpec;
 use crate::clock::left_until;
 use crate::tcp::{reset, sending};
 
-/// Where a timeout allows for TCP's repeats, a sender has this long after it to give a write up by itself.
-pub const KILL_AFTER: Duration = Duration::from_millis(90);
 /// A process that is killed this long after a write has gone before TCP's first repeat.
 const BEFORE_A_REPEAT: Duration = Duration::from_millis(150);
 /// Linux's own least wait is 200 ms, in whole ticks of its clock. A route's `rto_min` can lower that.
 const SOONEST_REPEAT: Duration = Duration::from_millis(190);
+/// With a short `TCP_USER_TIMEOUT`, TCP repeats a write after one and after two such waits, and gives up before this many.
+const WAITS_TO_GIVE_UP: f32 = 2.5;
 /// A thread that took longer than this to set the timers has set them too late.
 const AT_ONCE: Duration = Duration::from_millis(1);
 
@@ -70,25 +69,30 @@ impl Tripwire {
     /// Call this before deciding that a write may leave whose permit ends at `until`.
     /// It can then leave only while its device's whole `timeout` fits in that.
     ///
-    /// Returns false, and sets no timer, if this host has been set to repeat a lost write so soon that none could come first.
+    /// A write `must_not_repeat` if a partner's could come before the repeat, and its device would take both.
+    /// Returns false, and sets no timer, if this host has been set to repeat such a write so soon that none could come first.
     #[must_use]
-    pub fn arm(&self, until: Deadline, timeout: Duration) -> bool {
+    pub fn arm(&self, until: Deadline, timeout: Duration, must_not_repeat: bool) -> bool {
         let sending = sending(self.socket.as_raw_fd());
-        if timeout <= LONGEST_PAIRED_TIMEOUT
-            && sending.is_some_and(|it| it.time_to_a_repeat < SOONEST_REPEAT)
-        {
+        let time_to_a_repeat = sending.map_or(SOONEST_REPEAT, |it| it.time_to_a_repeat);
+        if must_not_repeat && time_to_a_repeat < SOONEST_REPEAT {
             return false;
         }
         self.watched.segments.store(sending.map_or(0, |it| it.segments), SeqCst);
         // Spans mean the same whatever has been done to our clocks, and times would not.
         loop {
             let left = left_until(until);
-            self.reset.set(left.saturating_sub(timeout));
-            if timeout <= LONGEST_PAIRED_TIMEOUT {
+            // A write that has not left when the first timer ends never does.
+            let to_leave = left.saturating_sub(timeout);
+            let to_spare = to_leave.saturating_sub(time_to_a_repeat.mul_f32(WAITS_TO_GIVE_UP));
+            if !must_not_repeat {
+                self.reset.set(to_leave);
+            } else if to_spare.is_zero() {
+                self.reset.set(to_leave);
                 self.kill.set(BEFORE_A_REPEAT);
             } else {
-                // Such a device refuses a replaced writer by itself.
-                self.kill.set(left.max(timeout + KILL_AFTER));
+                self.reset.set(to_spare);
+                self.kill.set(Duration::ZERO);
             }
             if left.saturating_sub(left_until(until)) <= AT_ONCE {
                 return true;

@@ -10,7 +10,7 @@ use std::{env, thread};
 
 use baton_model::modbus::LONGEST_PAIRED_TIMEOUT;
 use baton_os::clock::deadline_in;
-use baton_os::tripwire::{DeadMansSwitch, KILL_AFTER, Tripwire};
+use baton_os::tripwire::{DeadMansSwitch, Tripwire};
 
 const DEVICE: &str = "BATON_TEST_DEVICE";
 const PERMIT: Duration = Duration::from_millis(300);
@@ -26,7 +26,7 @@ fn after_arming(
     if let Ok(device) = env::var(DEVICE) {
         let stream = TcpStream::connect(device).unwrap();
         let tripwire = Tripwire::new(stream.as_fd()).unwrap();
-        assert!(tripwire.arm(deadline_in(permit), timeout));
+        assert!(tripwire.arm(deadline_in(permit), timeout, timeout <= LONGEST_PAIRED_TIMEOUT));
         sender(&tripwire, stream);
         std::process::exit(0);
     }
@@ -42,7 +42,7 @@ fn after_arming(
 #[test]
 fn a_write_that_is_held_up_past_its_permit_never_leaves() {
     let (_, got) = after_arming((PERMIT, PERMIT - TIMEOUT), |_, mut stream| {
-        thread::sleep(PERMIT + KILL_AFTER / 9);
+        thread::sleep(PERMIT + TIMEOUT);
         _ = stream.write(b"open");
     });
     assert_eq!(got, b"");
@@ -74,7 +74,7 @@ fn a_process_that_freezes_with_a_devices_only_connection_is_killed_unless_it_has
 fn an_answered_write_leaves_its_sender_and_its_connection_alone() {
     let (status, got) = after_arming((PERMIT, TIMEOUT), |tripwire, mut stream| {
         tripwire.disarm();
-        thread::sleep(PERMIT + KILL_AFTER * 2);
+        thread::sleep(PERMIT * 2);
         stream.write_all(b"open").unwrap();
     });
     assert_eq!((status.code(), &got[..]), (Some(0), &b"open"[..]));
@@ -100,10 +100,25 @@ fn a_write_that_has_left_in_time_keeps_its_connection_while_it_waits_for_its_ans
 }
 
 #[test]
-fn a_frozen_sender_is_killed_before_tcp_could_repeat_its_write_however_long_its_permit() {
-    let (status, _) = after_arming((PERMIT * 20, LONGEST_PAIRED_TIMEOUT), |_, mut stream| {
+fn a_frozen_sender_is_killed_before_tcp_could_repeat_its_write_after_its_permit() {
+    let (status, _) = after_arming((PERMIT * 2, LONGEST_PAIRED_TIMEOUT), |_, mut stream| {
         _ = stream.write(b"open");
         thread::sleep(FIRST_REPEAT);
     });
     assert_eq!(status.signal(), Some(libc::SIGKILL));
+}
+
+#[test]
+fn a_frozen_sender_lives_if_tcp_gives_up_within_its_permit() {
+    let (status, got) = after_arming((PERMIT * 20, TIMEOUT), |_, mut stream| {
+        stream.write_all(b"open").unwrap();
+        thread::sleep(FIRST_REPEAT * 3);
+    });
+    assert_eq!((status.code(), &got[..]), (Some(0), &b"open"[..]));
+}
+
+#[test]
+fn a_frozen_sender_lives_if_its_device_refuses_a_late_write() {
+    let (status, _) = after_arming((PERMIT * 2, PERMIT), |_, _| thread::sleep(PERMIT * 3));
+    assert_eq!(status.code(), Some(0));
 }

@@ -19,9 +19,9 @@ impl Relief {
         Self { life: layout.cell(), taken: layout.cell(), clock: layout.cell() }
     }
 
-    /// A called spare scans between two cycles, and its next scan counts the one that has begun.
+    /// `downtime` ends with the beginning of the new writer's cycle, so it is whole cycles but for delays.
     pub fn elapsed(downtime: Duration, timing: &Timing) -> Duration {
-        let cycles = (downtime.saturating_add(timing.cycle / 4)).div_duration_f64(timing.cycle);
+        let cycles = (downtime.saturating_add(timing.cycle / 2)).div_duration_f64(timing.cycle);
         timing.cycle.saturating_mul(cycles as u32).max(Duration::from_millis(1))
     }
 

@@ -363,7 +363,7 @@ impl Connection {
         }
         wire.prepare(self.device.timeout, &mut self.timer).await?;
         let sent = moment();
-        if !wire.clear(permit, self.device.timeout, &mut may_leave)? {
+        if !wire.clear(permit, &self.device, &mut may_leave)? {
             return Ok(None);
         }
         let result = wire.exchange(&self.device, requests, &mut self.timer).await;

@@ -1,11 +1,12 @@
-//! Keeps a paired gateway's own host from delivering a write after its partner's.
+//! Keeps a gateway's own host from delivering a write after its permit, and so after a partner's or a watchdog's.
 //!
 //! | Where a write could wait | What stops it |
 //! |---|---|
 //! | In the gateway, or in TCP until its repeat | A reset at the timeout, or the [`Tripwire`] if the gateway is frozen. One that no timer could kill [does not start](check_the_freezer) |
 //! | For an answer to ARP | The [`Guard`] sends none that would |
-//! | In any queue of the host, once it has been sent | [`Recallable`] makes it a request that changes nothing, at the timeout |
+//! | In any queue of the host, once it has been sent | [`Recallable`] makes it a request that changes nothing, at the timeout. The [`Guard`] sends none through a port for which the host would copy it first |
 //!
+//! With no partner, only a write that has yet to leave is stopped.
 //! journal/decisions/a-host-holds-no-write.md has the reasons, and what is left.
 
 use std::io;
@@ -14,11 +15,10 @@ use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use baton_model::Deadline;
-use baton_model::modbus::{Device, Place};
+use baton_model::modbus::{Device, LONGEST_PAIRED_TIMEOUT, Place};
 use baton_os::next_hop::NextHop;
 use baton_os::outbox::Outbox;
 use baton_os::tripwire::Tripwire;
@@ -49,34 +49,54 @@ pub fn check_the_freezer(devices: &[Arc<Device>]) -> Result<()> {
 /// Decides whether each write of one connection may leave.
 pub struct Guard {
     tripwire: Tripwire,
-    /// A device on this machine has none.
+    is_paired: bool,
+    /// A device on this machine has none, and only a pair asks.
     next_hop: Option<NextHop>,
     /// Whether that has been seen resolved. Over a link without ARP, such as a tunnel, it never is.
     uses_arp: bool,
+    /// Whether its port has the host copy each packet before its queue, where no recall reaches it.
+    is_copied: bool,
 }
 
 impl Guard {
     /// The stream has just been connected, by the thread that will write to it.
-    pub fn new(stream: &TcpStream) -> Result<Self> {
+    pub fn new(stream: &TcpStream, is_paired: bool) -> Result<Self> {
         let next_hop = match stream.peer_addr()? {
-            device @ SocketAddr::V4(socket) if !is_local(device) => {
+            device @ SocketAddr::V4(socket) if is_paired && !is_local(device) => {
                 NextHop::towards(*socket.ip()).context("cannot read this host's routes in /proc")?
             }
             _ => None,
         };
         let uses_arp = next_hop.as_ref().is_some_and(|hop| hop.is_resolved(stream.as_fd()));
-        Ok(Self { tripwire: Tripwire::new(stream.as_fd())?, next_hop, uses_arp })
+        let is_copied = uses_arp
+            && next_hop
+                .as_ref()
+                .is_some_and(|hop| hop.leaves_checksums_to_the_host(stream.as_fd()));
+        Ok(Self {
+            tripwire: Tripwire::new(stream.as_fd())?,
+            is_paired,
+            next_hop,
+            uses_arp,
+            is_copied,
+        })
     }
 
     /// Says whether a write may leave whose permit ends at `until`. If so, the timers run until its answer.
     pub fn clear(
         &mut self,
         until: Deadline,
-        timeout: Duration,
+        device: &Device,
         may_leave: impl FnOnce() -> bool,
     ) -> Result<bool> {
+        // A longer timeout is only for a device that refuses a replaced writer.
+        let takes_late_writes = device.turn.is_none() && device.timeout <= LONGEST_PAIRED_TIMEOUT;
         // This comes before the timers, since older kernels make it wait while any link is being configured.
         if let Some(next_hop) = &self.next_hop {
+            ensure!(
+                !self.is_copied || device.turn.is_some(),
+                "the port to {next_hop} has no checksum offload, so a write that waited in it could not be called back, \
+                 and none was sent; turn that on (`ethtool -K PORT tx on`), use another port, or give the device `turn`"
+            );
             let is_resolved = next_hop.is_resolved(self.tripwire.as_fd());
             ensure!(
                 is_resolved || !self.uses_arp,
@@ -85,7 +105,7 @@ impl Guard {
             self.uses_arp = is_resolved;
         }
         ensure!(
-            self.tripwire.arm(until, timeout),
+            self.tripwire.arm(until, device.timeout, self.is_paired && takes_late_writes),
             "this host's TCP could repeat a frozen gateway's write, so none was sent; \
              put the route's `rto_min` and net.ipv4.tcp_rto_min_us back to 200 ms"
         );

@@ -9,6 +9,7 @@
 
 mod lag;
 mod shared;
+mod starving;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use baton_model::words::rounded;
 use baton_model::{Actuator, Deadline, Move, ROUNDING, SHOWN_WITHIN, stands_safe};
 use baton_os::clock::{moment, since};
 
+use self::starving::Starving;
 use super::by_position::ByPosition;
 use super::evidence::{Evidence, Stuck};
 use super::mailbox::Output;
@@ -72,6 +74,7 @@ pub struct Knowledge {
     longest_pause: Duration,
     /// No watchdog is taken to be quicker than this.
     quickest_watchdog: Duration,
+    starving: Starving,
     wiring: ByPosition<Wiring>,
     certainty: Certainty,
     /// When the last request left that is known to have fed the watchdog.
@@ -97,13 +100,13 @@ pub struct Knowledge {
 impl Knowledge {
     pub fn new(
         device: &Device,
-        actuators: &[Actuator],
+        (actuators, stops): (&[Actuator], &[f32]),
         modulated: &BTreeSet<usize>,
         longest_pause: Duration,
     ) -> Self {
         let wiring = |&(at, ref channel): &(usize, Channel)| {
             let (actuator, channel) = (&actuators[at], channel.clone());
-            let (safe, off) = (actuator.safe, actuator.fallback().unwrap_or(0.0));
+            let (safe, off) = (actuator.safe, stops[at]);
             let rest = if actuator.actions { actuator.rest } else { off };
             let (modulates, is_dosed) = (modulated.contains(&at), actuator.actions);
             let [reads_off, reads_at_rest] = [off, rest].map(|it| rounded(&channel, it));
@@ -112,6 +115,7 @@ impl Knowledge {
         Self {
             longest_pause,
             quickest_watchdog: longest_pause + device.timeout,
+            starving: Starving::of(device),
             wiring: device.outputs.iter().map(wiring).collect(),
             certainty: Certainty::Doubt,
             fed_at: None,
@@ -467,7 +471,7 @@ impl Knowledge {
     }
 
     fn look_at_the_clock(&mut self) -> Certainty {
-        if !self.is_fed() {
+        if !self.is_fed() || self.may_hide_a_trip() {
             self.doubt();
         }
         self.certainty

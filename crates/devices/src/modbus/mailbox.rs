@@ -139,6 +139,8 @@ pub struct Report {
     pub read_backs: u64,
     /// Once they are known.
     pub outputs: ByPosition<Output>,
+    /// Whether a write of the partner's, or of an earlier life, may be all that has moved them.
+    pub is_inherited: bool,
     /// The positions of those that commands do not reach.
     pub lost: BTreeSet<usize>,
     pub fault: Option<DeviceFault>,
@@ -210,6 +212,7 @@ impl Mailbox {
         let unheard = Report {
             read_backs: 0,
             outputs: ByPosition::default(),
+            is_inherited: false,
             lost: device.outputs.iter().map(|&(position, _)| position).collect(),
             fault: Some(DeviceFault::Silent),
             is_reached: false,

@@ -58,10 +58,10 @@ use self::retired::Retirement;
 pub use self::retired::{Debt, DrivenDevice, Seen, driven_devices};
 use self::server::{Caller, Servers};
 
-/// A device takes a timer, and a socket unless it shares one.
-const FILES_FOR_A_DEVICE: usize = 2;
-/// A pair's socket is open twice, and has an outbox.
-const MORE_FILES_BEHIND_A_PAIR: usize = 2;
+/// A device takes a timer, and a socket that is open twice, unless it shares one.
+const FILES_FOR_A_DEVICE: usize = 3;
+/// A pair's socket has an outbox.
+const MORE_FILES_BEHIND_A_PAIR: usize = 1;
 /// A gateway's own sockets, logs and wakers take about half of these.
 const OTHER_FILES: usize = 128;
 /// How often an uncalled spare tries a device that answers.
@@ -209,7 +209,7 @@ impl Modbus {
         (self.devices, self.owners, self.timing) = (Vec::new(), ByPosition::default(), line.timing);
         self.outputs = actuators.iter().map(|actuator| actuator.rest).collect();
         self.feeds = feeds_of(line, gateway);
-        let mut links = Vec::new();
+        let (stops, mut links) = (line.stops_behind(gateway), Vec::new());
         for (config, as_filed) in configs.into_iter().zip(&ours.devices) {
             let pause_among = |all| as_filed.longest_pause(all, line.timing.cycle);
             let times = (line.timing, pause_among(&ours.devices).max(pause_among(former)));
@@ -225,7 +225,10 @@ impl Modbus {
                 ..Orders::default()
             };
             self.devices.push(Remote::new(config.clone(), mailbox.clone(), readings, orders));
-            links.push((Link::new(config, actuators, &modulated, times, mailbox), connection));
+            links.push((
+                Link::new(config, (actuators, &stops), &modulated, times, mailbox),
+                connection,
+            ));
         }
         self.list_mailboxes();
         let may_keep_a_partner_out =

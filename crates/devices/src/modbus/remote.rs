@@ -135,7 +135,7 @@ impl Remote {
     /// Says where the outputs stand, if they have been read back or one has come into reach, or `anyway`.
     pub fn take_report(&mut self, anyway: bool, max_input_age: Duration) -> Option<Finding> {
         let before = std::mem::replace(&mut self.report, self.mailbox.report());
-        let Report { read_backs, outputs, lost, .. } = &*self.report;
+        let Report { read_backs, outputs, lost, is_inherited, .. } = &*self.report;
         let is_news = *read_backs != before.read_backs
             || !before.lost.is_subset(lost)
             || self.untold_since.is_some();
@@ -144,6 +144,7 @@ impl Remote {
             position,
             value: output.last_move.value,
             has_moved: output.upset_at > told,
+            is_inherited: *is_inherited,
         };
         let is_told =
             if anyway { self.has_found_outputs(&self.report, max_input_age) } else { is_news };

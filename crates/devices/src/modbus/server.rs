@@ -99,7 +99,7 @@ impl Sources {
 
 struct Open {
     stream: Shared,
-    /// A paired gateway's partner may write as soon as its permit has ended.
+    /// A serial port has none.
     /// It is dropped after the stream, so that its timers run until a write has been called back.
     guard: Option<Guard>,
 }
@@ -197,7 +197,7 @@ impl Wire {
                     connect(self.caller.address, self.sources.next(), socket, timeout, timer)
                         .await?;
                 self.sources.latest = Some(stream.local_addr()?);
-                let guard = self.caller.is_paired.then(|| Guard::new(&stream)).transpose()?;
+                let guard = Some(Guard::new(&stream, self.caller.is_paired)?);
                 // A device on this machine has each write at once, and must be left to carry it out as any other would.
                 if self.caller.is_paired && !is_local(socket) {
                     self.attach(Recallable::new(stream)?, guard);
@@ -232,12 +232,12 @@ impl Wire {
     pub fn clear(
         &mut self,
         permit: Option<Deadline>,
-        timeout: Duration,
+        device: &Device,
         may_leave: impl FnOnce() -> bool,
     ) -> Result<bool> {
         let guard = self.open.as_mut().and_then(|open| open.guard.as_mut());
         let Some((guard, until)) = guard.zip(permit) else { return Ok(may_leave()) };
-        guard.clear(until, timeout, may_leave).inspect_err(|_| self.hang_up())
+        guard.clear(until, device, may_leave).inspect_err(|_| self.hang_up())
     }
 
     /// Makes one request, or several reads, within one timeout.

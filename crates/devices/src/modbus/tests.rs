@@ -377,7 +377,9 @@ fn a_device_that_every_command_reaches_too_late_is_faulty_and_goes_to_its_safe_s
         });
     };
     let is_upset = |finding: &Finding| match finding {
-        Finding::Found(found) => found[0] == Found { position: 0, value: 0.0, has_moved: true },
+        Finding::Found(found) => {
+            found[0] == Found { position: 0, value: 0.0, has_moved: true, ..found[0] }
+        }
         Finding::Lost(_) | Finding::Unconfirmed(_) | Finding::Unread => false,
     };
     command_until(&mut io, timeout / 2, &|io| io.findings.iter().any(is_upset));

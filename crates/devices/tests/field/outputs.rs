@@ -91,3 +91,20 @@ fn a_refused_read_back_is_not_called_silence_and_leaves_the_sensors_good() {
         gateway.until("it is mended", |it| it.io.faults().is_empty());
     }
 }
+
+#[test]
+fn a_valve_that_holds_and_fails_open_is_not_shut_again_when_its_device_has_opened_it() {
+    let rack = Rack::at("127.0.0.1");
+    rack.set(Coil, 0, &[1]);
+    let text = text_of_line(&rack, 1, &[SKID])
+        .replace("'PUMP', safe = 0", "'PUMP', safe = 'hold'")
+        .replace("actuator = 'PUMP'", "actuator = 'PUMP', fails_open = true");
+    let mut line = Line::parse("line.toml", &text).unwrap();
+    line.keep_only_the_part_of(GatewayId(0));
+    let mut gateway = Gateway::start(line);
+    gateway.until("the outputs are found", |it| it.read_backs > 0);
+    gateway.put(PUMP, 0.0);
+    rack.set(Coil, 0, &[1]);
+    gateway.until("it is found open", |it| it.wanted[PUMP] == 100.0);
+    assert_eq!(rack.moves(Coil, 0), [0]);
+}

@@ -173,6 +173,21 @@ fn a_new_writer_does_not_start_again_what_has_stopped_since_it_was_called() {
     new.command(RUNNING);
     new.idle_until(|it| it.found[PUMP].has_moved);
     assert_eq!(rack.moves(Coil, 0), [1]);
+    assert!(!new.found[PUMP].is_inherited);
+}
+
+#[test]
+fn a_loops_valve_that_has_shut_since_the_call_is_left_for_the_holder_to_judge() {
+    let (rack, [mut old, mut new]) = pair("");
+    old.call();
+    old.command([40.0, 0.0, 0.0]);
+    new.call();
+    rack.set(Holding, 0, &[0]);
+    new.idle_until(|it| it.found[VALVE].value == 0.0);
+    new.command([40.0, 0.0, 0.0]);
+    new.idle_until(|it| it.found[VALVE].has_moved);
+    assert!(new.found.iter().all(|it| it.is_inherited), "{:?}", new.found);
+    assert_eq!(rack.moves(Holding, 0), [4000]);
 }
 
 #[test]

@@ -52,3 +52,29 @@ fn a_gateway_that_starts_finds_a_move_that_its_first_read_back_did_not_show() {
         std::thread::sleep(gateway.line.timing.cycle);
     }
 }
+
+/// The rack's time counts from its last heartbeat, so a busy machine only makes it trip sooner.
+#[test]
+fn a_trip_that_the_device_has_yet_to_show_is_not_undone() {
+    const WATCHDOG: Duration = Duration::from_secs(3);
+    let rack = Rack::at("127.0.0.1");
+    let mut gateway = Gateway::of_a_skid(&rack, "heartbeat = 100\nwatchdog_ms = 3000");
+    gateway.put(VALVE, 80.0);
+    let (tell, told) = std::sync::mpsc::channel();
+    let mut fed_at = None;
+    rack.reply(move |it| match fed_at.map(|at: Instant| at.elapsed()) {
+        None => {
+            fed_at = it.writes(100).map(|_| Instant::now()).inspect(|_| tell.send(()).unwrap());
+            Reply::Serve
+        }
+        Some(unfed) if unfed < WATCHDOG => Reply::Ignore,
+        Some(unfed) if unfed < WATCHDOG + Duration::from_millis(800) && it.reads(Holding, 0) => {
+            Reply::ShowFirst(8000)
+        }
+        Some(_) => Reply::Serve,
+    });
+    gateway.until("the rack falls silent", |_| told.try_recv().is_ok());
+    rack.set(Holding, 0, &[0]);
+    gateway.until("the trip is found", |it| it.wanted[VALVE] == 0.0);
+    assert_eq!(rack.moves(Holding, 0), [8000]);
+}

@@ -71,15 +71,6 @@ impl Accounts {
         }
     }
 
-    /// Whether the `writer` fails at outputs that the `spare` may be able to write.
-    pub fn has_lost_outputs(&self, writer: &Report, spare: &Report) -> bool {
-        if let Some([writers, spares]) = self.stated([writer, spare]) {
-            return writers.worse_than(spares, |it| it.writes).next().is_some();
-        }
-        let unwritten = |report: &Report| report.pair.map(|it| it.unreached.written);
-        unwritten(writer) > unwritten(spare)
-    }
-
     /// Of any life: what a gateway has learnt of its devices stays true when it restarts.
     pub fn newest_of(&self, gateway: GatewayId) -> Option<&Statement> {
         Some(&self.0.get(&gateway)?.newest)

@@ -20,6 +20,7 @@ use super::bequest::Bequest;
 use super::chains::Moment;
 use super::first_sending::FirstSending;
 use super::lineage::{Lineage, Named};
+use super::pair::Rack;
 use super::reporter::Reporter;
 use super::staging::{self, Arrears, Staging};
 use crate::clock_bound::ClockBound;
@@ -444,11 +445,17 @@ impl Task {
         let lineage = self.lineage.as_ref()?;
         let (parent, base) = (lineage.parent().clone(), lineage.committed().cloned());
         let age = self.clock_bound.age(now, scan.sample.taken, timing);
+        let downtime = parent.age(now).or(self.inherited_at.map(|at| now - at));
+        // A called spare scans between two cycles, and its next scan counts the one that has begun.
+        let is_paired = scan.report.pair.is_some();
+        let uncounted = if is_paired { now - *came + scan.into_its_cycle } else { Duration::ZERO };
+        let counted =
+            |it: Duration| it.saturating_sub(uncounted).max(it.min(Duration::from_millis(1)));
         let mut step = Step {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
             epoch,
-            downtime: parent.age(now).or(self.inherited_at.map(|at| now - at)).unwrap_or_default(),
+            downtime: downtime.map(counted).unwrap_or_default(),
             books: context.books,
             remote: context.remote,
             offers: self.settings.offers(&self.section, &parent.state),
@@ -458,6 +465,16 @@ impl Task {
             stop_keys: context.stop_keys,
             forces: context.forces,
         };
+        // After a longer gap, the gateway's earlier life or a watchdog has given the safe state.
+        if let Some(found) = &mut step.sample.readback
+            && !is_paired
+            && downtime.is_some_and(|it| it < timing.hold)
+        {
+            let left = parent.state.outputs(self.section.actuators());
+            for rack in Rack::all_behind(&self.line, self.gateway) {
+                rack.clear_if_as_left(found, &scan.inherited, &left);
+            }
+        }
         // A stop that a survivor cannot hear may have followed any order that it has inherited.
         self.survives_from =
             if epoch.is_token() { self.survives_from.or(step.through) } else { None };

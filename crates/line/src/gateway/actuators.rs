@@ -25,6 +25,8 @@ pub(super) struct Actuators {
     /// By position.
     each: Vec<Actuator>,
     safe_state: Vec<(usize, f32)>,
+    /// By position: where each is when it does not run.
+    stops: Vec<f32>,
     timing: Timing,
     /// As of the last command.
     interlocked: Vec<u16>,
@@ -59,6 +61,8 @@ struct Actuator {
     /// was given that led to it.
     commanded: f32,
     commanded_at: LocalTime,
+    /// Whether it takes actions, rests away from its safe value, and has yet to be found or commanded in this life.
+    is_presumed: bool,
     /// Whether its device has yet to be looked at for that change, once it is overdue.
     is_unchecked: bool,
     /// Whether it went to the safe state, and no command has moved it since.
@@ -67,6 +71,8 @@ struct Actuator {
     /// state, ours or its device's.
     is_upset: bool,
     was_safe: bool,
+    /// Whether that may only have been the last write of the partner, or of an earlier life.
+    is_inherited: bool,
     is_lost: bool,
     /// Whether any scan since the last command has lacked its device's word for how it stands.
     is_unconfirmed: bool,
@@ -95,12 +101,18 @@ impl Actuators {
                 .flat_map(|it| it.points())
                 .any(|it| !inputs.contains(it)),
             safe: config.safe,
-            commanded: if config.actions { config.fallback().unwrap_or(found) } else { found },
+            commanded: match config.safe {
+                Some(safe) if config.actions && (found - config.rest).abs() > ROUNDING => safe,
+                _ if config.actions => config.rest,
+                _ => found,
+            },
+            is_presumed: config.actions && config.safe.is_some_and(|safe| safe != config.rest),
             commanded_at: now,
             is_unchecked: false,
             stays_safe: false,
             is_upset: true,
             was_safe: false,
+            is_inherited: false,
             is_lost: false,
             is_unconfirmed: false,
             is_untold: false,
@@ -110,6 +122,7 @@ impl Actuators {
         Self {
             each: each.collect(),
             safe_state: line.safe_state(gateway),
+            stops: line.stops_behind(gateway),
             timing: line.timing,
             interlocked: Vec::new(),
             forced: Vec::new(),
@@ -126,9 +139,11 @@ impl Actuators {
         }
     }
 
-    /// The moves that end any dose of an earlier life. They must not wait for a device to be found.
+    /// The moves that end any dose of an earlier life. They must not wait for a device to be found, unless they would move a valve that is at rest.
     pub fn first_moves(&self) -> Vec<(usize, f32)> {
-        let dosed = self.each.iter().enumerate().filter(|(_, it)| it.takes_actions);
+        let may_be_at_rest = |it: &Actuator| it.is_presumed && it.safe != Some(it.commanded);
+        let dosed =
+            self.each.iter().enumerate().filter(|(_, it)| it.takes_actions && !may_be_at_rest(it));
         dosed.map(|(position, it)| (position, it.commanded)).collect()
     }
 
@@ -204,6 +219,7 @@ impl Actuators {
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
             actuator.is_retold = false;
+            (actuator.is_inherited, actuator.is_presumed) = (false, false);
             actuator.is_unconfirmed = false;
         }
         let positions: BTreeSet<_> = forced.iter().map(|&it| usize::from(it)).collect();
@@ -252,8 +268,14 @@ impl Actuators {
     pub fn find(&mut self, now: LocalTime, found: &[Found]) -> Vec<(usize, f32)> {
         let has_tripped = self.watchdog_has_tripped(found);
         let mut is_upset = has_tripped;
-        for &Found { position, value, has_moved } in found {
+        for &Found { position, value, has_moved, is_inherited } in found {
             let actuator = &mut self.each[position];
+            actuator.is_inherited = is_inherited && (actuator.is_inherited || !actuator.was_safe);
+            if std::mem::take(&mut actuator.is_presumed) && !actuator.stays_safe {
+                let is_at_rest = (value - actuator.commanded).abs() <= ROUNDING;
+                actuator.commanded =
+                    if is_at_rest { value } else { actuator.safe.unwrap_or(value) };
+            }
             let is_untold = std::mem::take(&mut actuator.is_untold);
             let has_moved = has_moved || is_untold;
             // A command that never arrived is given again, but not past the deadline of an order.
@@ -405,7 +427,7 @@ impl Actuators {
             (actuator.commanded, actuator.stays_safe, actuator.is_upset) = (value, true, true);
         }
         for actuator in self.each.iter_mut() {
-            actuator.was_safe = true;
+            (actuator.was_safe, actuator.is_inherited) = (true, false);
         }
         self.end(now, Some(Cut::SafeState), |_| true);
         (self.controlled_from, self.upsets) = (None, self.upsets.wrapping_add(1));

@@ -247,7 +247,7 @@ impl Gateway {
             self.scan_timer.tick(now.local, wall, !self.gate.is_silent(now));
         }
         if let Some(pair) = &mut self.pair {
-            pair.note_scan(now.local);
+            pair.note_scan(now.local, now.local + self.line.timing.cycle - self.scan_timer.due);
         }
         self.claim_the_sensors(now.local);
         self.repeat_the_account(now.local);
@@ -661,6 +661,8 @@ impl Gateway {
                 is_new: self.is_new(),
             },
             input_lag: self.input_lag,
+            into_its_cycle: self.pair.as_ref().map_or(Duration::ZERO, |it| it.into_its_cycle),
+            inherited: self.actuators.inherited(),
             awaits_command: self.gate.awaits_command(),
             awaits_connections: self.pair.as_ref().is_some_and(Pair::awaits_connections),
             state: self.states.current(),

@@ -180,6 +180,7 @@ impl Devices {
                 let due = self.positions(device).filter(|&at| !self.stays_on(at, outputs[at]));
                 let moves = due.map(|at| (at, outputs[at])).collect();
                 self.send(now, device, moves, false);
+                self.note_written(device);
             }
         }
         self.known = outputs;
@@ -305,7 +306,7 @@ impl Devices {
         if let Some((value, _)) = attempted.filter(|_| landed.is_none()) {
             self.last_moves[position].stray = Some((value, now));
         }
-        Found { position, value, has_moved }
+        Found { position, value, has_moved, is_inherited: self.has_inherited(Device::of(position)) }
     }
 
     fn look_at(&mut self, now: LocalTime, device: Device) -> Option<Finding> {

@@ -32,6 +32,8 @@ pub(super) struct Shared {
     retried_at: [Option<LocalTime>; 2],
     /// By device: what has come of the last write of this turn that it answered.
     writes: [Proof; 2],
+    /// By device: whether a command of this turn has been sent to it.
+    is_written: [bool; 2],
     cut_short: u64,
     retreats_until: LocalTime,
     /// Whether its watchdog has been fed since the partner's was last told.
@@ -50,6 +52,7 @@ impl Default for Shared {
             fails_at: [None; 2],
             retried_at: [None; 2],
             writes: [Proof::Untried; 2],
+            is_written: [false; 2],
             cut_short: 0,
             retreats_until: never,
             is_fed: [false; 2],
@@ -62,7 +65,7 @@ impl Devices {
         let Some(shared) = &mut self.shared else { return };
         shared.duty_since = now;
         if duty != Duty::Writer {
-            shared.writes = [Proof::Untried; 2];
+            (shared.writes, shared.is_written) = ([Proof::Untried; 2], [false; 2]);
         }
         if std::mem::replace(&mut shared.duty, duty) == Duty::Spare || duty == Duty::Called {
             shared.fresh_at = now + POLL;
@@ -76,6 +79,17 @@ impl Devices {
         for shared in self.shared.iter_mut() {
             shared.retreats_until = until;
         }
+    }
+
+    pub(super) fn note_written(&mut self, device: Device) {
+        if let Some(shared) = &mut self.shared {
+            shared.is_written[device as usize] = true;
+        }
+    }
+
+    /// Whether its outputs may stand as the partner left them.
+    pub(super) fn has_inherited(&self, device: Device) -> bool {
+        self.shared.as_ref().is_some_and(|shared| !shared.is_written[device as usize])
     }
 
     pub fn is_spare(&self) -> bool {

@@ -1,8 +1,12 @@
 //! Programs that are started as process 1 of a container.
 
 use std::fs;
+use std::net::IpAddr;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use baton_admin::supervisor::Launch;
 use baton_devices::Modbus;
@@ -13,7 +17,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::Signal;
 
 use super::wiring::RACK;
-use super::{GATEWAYS, HEARTBEAT, paired_line};
+use super::{GATEWAYS, HEARTBEAT, gateways_at, paired_line};
 use crate::harness::{Plant, Site, eventually, id, send};
 
 /// A shell's status for a command that was killed.
@@ -22,7 +26,8 @@ const KILLED: i32 = 128 + Signal::SIGKILL as i32;
 /// Starts a process again, in a container. Gives the host's ids of that one's processes, from process 1 down.
 fn contain(plant: &Plant, name: &str) -> Vec<u32> {
     // The supervisor is no process of that container, so it cannot be the parent that a node looks for.
-    let wrapper = "env -u BATON_SUPERVISOR unshare --map-root-user --pid --kill-child";
+    // Some entry scripts ignore SIGCHLD, to be rid of zombies.
+    let wrapper = "env -u BATON_SUPERVISOR unshare --map-root-user --pid --kill-child env --ignore-signal=CHLD";
     let wrapper = wrapper.split(' ').map(Into::into).collect();
     plant.supervisor.set_launch(&id(name), Launch { wrapper, ..Launch::default() });
     plant.restart(&[name]);
@@ -57,16 +62,26 @@ fn a_contained_gateway_that_freezes_with_a_write_in_hand_is_killed() {
     fs::write(site.path("line.toml"), paired_line(&site, &keys)).unwrap();
     site.ok("init plant --from line.toml");
     let plant = Plant::run(site);
-    plant.kill(&[GATEWAYS[1]]);
     let gateway = *contain(&plant, GATEWAYS[0]).last().unwrap();
-    let mut is_frozen = false;
+    let address: IpAddr = gateways_at(&plant.site)[0].parse().unwrap();
+    // Only a writer that has a spare is killed.
+    plant.site.wait_for_health("healthy");
+    let is_frozen = Arc::new(AtomicBool::new(false));
+    let freezes = is_frozen.clone();
     rack.reply(move |request| {
-        if is_frozen || request.writes(HEARTBEAT).is_none() {
+        let is_its_write = request.origin.from == address && request.writes(HEARTBEAT).is_some();
+        if !is_its_write || freezes.swap(true, SeqCst) {
             return Reply::Serve;
         }
         send(Signal::SIGSTOP, gateway);
-        is_frozen = true;
         Reply::Ignore
+    });
+    eventually(|| {
+        if is_frozen.load(SeqCst) {
+            return Ok(());
+        }
+        plant.site.output(&format!("switch --to {}", GATEWAYS[0]));
+        Err("its first write".into())
     });
     assert_eq!(end_of(&plant, GATEWAYS[0]).code(), Some(KILLED));
 }

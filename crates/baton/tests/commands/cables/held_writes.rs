@@ -10,7 +10,7 @@ use baton_model::{Duty, GatewayId, Io, Line};
 use baton_os::clock::deadline_in;
 use baton_os::threads::Waker;
 use baton_rack::Request;
-use baton_rack::scripted::Rack;
+use baton_rack::scripted::{Rack, Reply};
 
 use super::paired_line;
 use super::wiring::{RACK, Way, Wiring, run};
@@ -180,6 +180,23 @@ fn the_units_settings_drop_the_held_write_of_a_gateway_that_has_died() {
         sleep(Duration::from_millis(1500));
         let requests = writer.requests();
         assert!(requests.is_empty(), "{requests:?}");
+    });
+}
+
+#[test]
+fn no_write_is_sent_through_a_port_in_which_it_could_not_be_called_back() {
+    Site::apart(|| {
+        let mut writer = Writer::start(Way::Direct, "");
+        writer.wiring.leave_checksums_to_the_host(0);
+        writer.rack.reply_once(|_| true, Reply::HangUp, Reply::Serve);
+        eventually(|| {
+            writer.io.scan(&mut Vec::new());
+            writer.command(80.0);
+            let faults = writer.io.faults();
+            let has_failed = writer.io.cut_short() > 3 || !faults.is_empty();
+            has_failed.then_some(()).ok_or("its writes to fail".into())
+        });
+        assert_eq!(writer.rack.state().value(0), 4000);
     });
 }
 

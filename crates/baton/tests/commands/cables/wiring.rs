@@ -82,10 +82,14 @@ fn succeed(command: &mut Command) -> String {
 
 /// A virtual cable passes on a pointer to the sender's memory, which could then change a packet that has left.
 /// Without scatter-gather it passes on a copy, as a real one does.
-#[allow(unsafe_code)]
 fn copy_packets_at(interface: &str) {
     const SET_SCATTER_GATHER: u32 = 0x19;
-    let mut command = [SET_SCATTER_GATHER, 0];
+    turn_off(SET_SCATTER_GATHER, interface);
+}
+
+#[allow(unsafe_code)]
+fn turn_off(feature: u32, interface: &str) {
+    let mut command = [feature, 0];
     let mut ifr_name = [0; libc::IFNAMSIZ];
     for (place, byte) in ifr_name.iter_mut().zip(interface.bytes()) {
         *place = byte as _;
@@ -151,6 +155,11 @@ impl Wiring {
     /// The machine at the other end of the gateways' cables.
     pub fn next_hop(&self) -> &Machine {
         self.router.as_ref().unwrap_or(&self.rack)
+    }
+
+    pub fn leave_checksums_to_the_host(&self, cable: usize) {
+        const SET_CHECKSUM_OFFLOAD: u32 = 0x17;
+        turn_off(SET_CHECKSUM_OFFLOAD, &format!("nic{cable}"));
     }
 
     /// The gateway's own interface stays up, as when the cable is pulled.

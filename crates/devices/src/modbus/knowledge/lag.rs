@@ -86,7 +86,8 @@ mod tests {
     fn pump_only_lags(valves: [f32; 2]) -> bool {
         let line = Line::parse("line.toml", LINE).unwrap();
         let (device, actuators) = (&line.gateways[0].devices[0], line.actuators_of(GatewayId(0)));
-        let mut knowledge = Knowledge::new(device, actuators, &[0, 1].into(), line.timing.hold);
+        let mut knowledge =
+            Knowledge::new(device, (actuators, &[0.0; 3]), &[0, 1].into(), line.timing.hold);
         let readings = |[one, other]: [f32; 2]| [(0, Some(one)), (1, Some(other)), (2, Some(0.0))];
         knowledge.note_read_back(&readings([40.0; 2]), moment());
         knowledge.note_written(2, 100.0, moment(), false);

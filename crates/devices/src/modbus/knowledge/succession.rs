@@ -11,7 +11,9 @@ impl Knowledge {
         for (position, notes) in places.keys::<_, Vec<_>>(old.notes) {
             self.notes[position] = notes;
         }
+        self.starving.inherit(&old.starving);
         *self = Self {
+            starving: self.starving,
             longest_pause: self.longest_pause,
             quickest_watchdog: self.quickest_watchdog,
             wiring: std::mem::take(&mut self.wiring),

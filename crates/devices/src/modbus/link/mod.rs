@@ -97,17 +97,17 @@ pub struct Link {
 }
 
 impl Link {
-    /// `actuators` are all the gateway's, by position. Loops move those that are `modulated`.
+    /// `actuators` are all the gateway's, by position, with where a stop leaves each. Loops move those that are `modulated`.
     pub fn new(
         device: Arc<Device>,
-        actuators: &[Actuator],
+        (actuators, stops): (&[Actuator], &[f32]),
         modulated: &BTreeSet<usize>,
         (timing, longest_pause): (Timing, Duration),
         mailbox: Arc<Mailbox>,
     ) -> Self {
         let positions = device.outputs.iter().map(|&(position, _)| position);
         Self {
-            knowledge: Knowledge::new(&device, actuators, modulated, longest_pause),
+            knowledge: Knowledge::new(&device, (actuators, stops), modulated, longest_pause),
             refusals: Refusals::new(device.name.clone()),
             reach: Reach::Silent,
             polled_for: Round::default(),
@@ -458,6 +458,7 @@ impl Link {
         self.mailbox.file(Report {
             read_backs,
             outputs,
+            is_inherited: self.has_inherited_the_outputs(),
             lost,
             fault,
             is_reached,

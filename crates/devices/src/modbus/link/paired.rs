@@ -51,6 +51,8 @@ pub(super) struct Memory {
     stage: Stage,
     /// The outputs that it has found running since it was called, or that may have run until a reset.
     ran: BTreeSet<usize>,
+    /// Whether it has seen since then what no partner's write explains: a reset, or a switch that has gone off.
+    has_seen_a_stop: bool,
 }
 
 /// How far the link has come in its turn.
@@ -83,6 +85,16 @@ impl Link {
             true => Some(pairing.dismissals) != last,
             false => pairing.duty == Duty::Spare,
         })
+    }
+
+    /// Whether the outputs may stand as the partner or an earlier life left them, for all that this link has written or seen.
+    pub(super) fn has_inherited_the_outputs(&self) -> bool {
+        match self.pairing() {
+            Some(pairing) => {
+                self.pair.written_in != Some(pairing.dismissals) && !self.pair.has_seen_a_stop
+            }
+            None => self.commands == 0,
+        }
     }
 
     /// Whether the command in hand is of an earlier turn than the gateway's.
@@ -136,6 +148,7 @@ impl Link {
         &mut self,
         connection: &mut Connection,
     ) -> Result<()> {
+        self.knowledge.leave_the_feeding_to_another();
         if self.pairing().is_some_and(|pairing| pairing.duty != Duty::Writer) {
             // Only a command could show that these are over.
             (self.misses_commands, self.dropping_since, self.voided) = (false, None, None);
@@ -202,6 +215,7 @@ impl Link {
             self.knowledge.note_upset(at);
         }
         self.pair.ran.clear();
+        self.pair.has_seen_a_stop = false;
         if self.pair.call != self.polled_for.call {
             connection.follow_another_client();
         }
@@ -224,6 +238,7 @@ impl Link {
         if self.pair.stage == Stage::Begun {
             if self.begin_with_a_read(connection).await? {
                 self.pair.ran.extend(self.device.outputs.iter().map(|&(at, _)| at));
+                self.pair.has_seen_a_stop = true;
             }
             self.pair.stage = Stage::Cleared;
         }
@@ -286,6 +301,10 @@ impl Link {
         self.pair.stage = Stage::TakenOver;
         for at in std::mem::take(&mut self.pair.ran) {
             if self.knowledge.would_restart(at, orders.wanted(at)) {
+                // A loop's valve comes and goes, and the partner's dose may hold one at its safe value.
+                let ends_a_dose =
+                    self.dosed.contains(&at) && !self.knowledge.is_a_dose(at, orders.wanted(at));
+                self.pair.has_seen_a_stop |= !self.knowledge.modulates(at) && !ends_a_dose;
                 self.knowledge.note_upset(at);
                 self.knowledge.doubt();
             }

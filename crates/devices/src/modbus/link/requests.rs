@@ -141,6 +141,7 @@ impl Link {
             self.write_registers(connection, first, &[self.beat.word()], purpose).await;
         if let (Some(sent), Written::Taken) = (sent, result?) {
             self.last_beat_taken = Some(self.beat);
+            self.knowledge.note_watchdog_fed(sent);
             self.knowledge.note_fed(sent);
         }
         Ok(())
@@ -225,6 +226,9 @@ impl Link {
     }
 
     fn note_served(&mut self, sent: Deadline) {
+        if self.device.heartbeat.is_none() {
+            self.knowledge.note_watchdog_fed(sent);
+        }
         if self.is_kept_sure_by_reads() {
             self.knowledge.note_fed(sent);
         }

@@ -19,8 +19,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::Deadline;
 use baton_model::modbus::{FEED_WITHIN_CYCLES, Table};
+use baton_model::{Deadline, SHOWN_WITHIN};
 use baton_os::clock::{deadline_in, left_until, moment, since};
 use tokio_modbus::ExceptionCode;
 
@@ -215,6 +215,8 @@ impl Link {
         };
         let (word, enough) = (answer.and_then(Result::ok), self.readings_needed());
         let may_have_a_successor = !self.has_just_been_commanded();
+        // The last may have landed unanswered, and the device may be slow to show those before it.
+        let unshown_beats = SHOWN_WITHIN.div_duration_f64(self.timing.cycle) as u32 + 2;
         let watch = self.watch.as_mut().expect("it has begun");
         watch.ignored_reads = if answer.is_some() { 0 } else { ignored_reads.saturating_add(1) };
         let beat = word.and_then(Beat::of);
@@ -226,9 +228,9 @@ impl Link {
             watch.readings = 0;
         }
         watch.readings = watch.readings.saturating_add(1);
-        // The last may have landed unanswered. A stranger's sequence passes ours, but has been seen on its way.
+        // A stranger's sequence passes ours, but has been seen on its way.
         let is_ours = self.last_beat_taken.is_some()
-            && (beat == self.last_beat_taken || beat == Some(self.beat));
+            && beat.is_some_and(|beat| u32::from(self.beat.steps_since(beat)) <= unshown_beats);
         if is_ours {
             watch.pulse = Pulse::default();
         } else {

@@ -156,7 +156,10 @@ fn a_motor_or_dose_with_no_safe_value_is_not_started_again_when_its_device_stops
         rig.rack().put(0, 0);
         rig.command(&[100.0, 0.0]);
         assert_eq!(rig.rack().value(0), 0, "it has started again");
-        assert_eq!(until_found(&mut rig.io)[0], Found { position: 0, value: 0.0, has_moved: true });
+        assert_eq!(
+            until_found(&mut rig.io)[0],
+            Found { position: 0, value: 0.0, has_moved: true, is_inherited: false }
+        );
     }
 }
 
@@ -375,7 +378,10 @@ fn a_dose_that_its_device_puts_back_to_a_rest_that_is_not_safe_is_not_opened_aga
         rig.rack().put(0, 20);
         rig.command(&[value]);
         assert_eq!(rig.rack().value(0), 20, "it has opened again");
-        assert_eq!(until_found(&mut rig.io), [Found { position: 0, value: 20.0, has_moved: true }]);
+        assert_eq!(
+            until_found(&mut rig.io),
+            [Found { position: 0, value: 20.0, has_moved: true, is_inherited: false }]
+        );
     }
 }
 

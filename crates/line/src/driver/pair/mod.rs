@@ -29,6 +29,7 @@ use baton_model::{Action, BootId, Duty, Epoch, GatewayId, Line, LocalTime, Now, 
 use baton_wire::Health;
 
 use self::cache::Cache;
+pub(super) use self::outputs::Rack;
 use self::outputs::{Look, Outputs, Stop, Window};
 use self::permits::Permits;
 use self::reach::Reach;
@@ -39,8 +40,14 @@ use super::task::Task;
 use super::{Driver, DriverEffect};
 use crate::clock_bound::ClockBound;
 use crate::transfer::{self, Transfers};
-use crate::turns::{motors_behind, stop_of};
+use crate::turns::motors_behind;
 use crate::{Command, Heartbeat, Message, Permit, Scan, Spare, StateId};
+
+/// A writer whose partner is gone or starting has so long for a command. That outlasts TCP's repeats of a write, so no timer need kill
+/// it if it stalls.
+const ALLOWANCE_ALONE: Duration = Duration::from_millis(700);
+/// A partner that has been silent for less may only be cut off, and be needed as soon as it is back.
+const GONE_AFTER_LEASES: u32 = 2;
 
 #[derive(Debug)]
 pub(super) struct Pair {
@@ -167,12 +174,14 @@ impl Context<'_> {
     fn stops(&self, gateway: GatewayId) -> Vec<Stop> {
         let stated = self.elector.accounts().newest_of(gateway);
         let actuators = self.line.actuators_of(self.line.section_of(gateway)).iter();
-        let mut stops = Vec::from_iter(actuators.map(|it| Stop {
-            at: stop_of(it),
-            may_lag: stated.is_none(),
-            is_a_motors: false,
-        }));
-        for (position, _) in motors_behind(self.line, gateway) {
+        let mut stops =
+            Vec::from_iter(actuators.zip(self.line.stops_behind(gateway)).map(|(it, at)| Stop {
+                at,
+                between_doses: it.actions.then_some(it.rest),
+                may_lag: stated.is_none(),
+                is_a_motors: false,
+            }));
+        for position in motors_behind(self.line, gateway) {
             stops[position].is_a_motors = true;
         }
         let each = stated.into_iter().flat_map(|it| it.account.iter());
@@ -289,7 +298,10 @@ impl Pair {
 
     fn take_note(&mut self, cx: &Context<'_>, writer: usize) {
         for (place, partner) in self.partners.iter_mut().enumerate() {
-            let Some(Heard { report, pair, .. }) = cx.fenced(partner.id) else { continue };
+            let Some(Heard { report, pair, age }) = cx.fenced(partner.id) else { continue };
+            if pair.is_dosing {
+                self.outputs.note_dosing(cx.now.local - age);
+            }
             partner.watch.hear_report(&report, cx.timing);
             let devices = &cx.line.behind(partner.id).devices;
             let is_dear = pair.is_dosing || devices.iter().any(|it| it.has_one_connection);
@@ -356,11 +368,11 @@ impl Pair {
         let goes_on = is_called && !task.would_begin_afresh(scan.state);
         task.keep_readback(&scan.sample);
         if is_called {
-            self.outputs.unseen = if goes_on { scan.sample.lost.clone() } else { Vec::new() };
-        } else {
-            self.outputs.note_scan(&scan.sample);
+            self.outputs.goes_on = goes_on;
         }
-        if (goes_on || !self.outputs.unseen.is_empty())
+        self.outputs.note_scan(&scan.sample, !is_called);
+        if self.outputs.goes_on
+            && (is_called || !scan.inherited.is_empty())
             && let Some(readback) = &mut scan.sample.readback
         {
             let reader = scan.sample.taken.boot();
@@ -372,9 +384,12 @@ impl Pair {
             let stops = cx.stops(self.partners[1 - writer].id);
             let heard = self.partners.iter().filter_map(|it| cx.heard(it.id));
             let reports = Vec::from_iter(heard.map(|it| it.report));
-            let look = Look { reader, read_at, last, stops: &stops, reports: &reports };
+            let racks = Rack::all_behind(cx.line, self.partners[writer].id);
+            let look =
+                Look { reader, read_at, last, stops: &stops, racks: &racks, reports: &reports };
             if !is_called {
-                self.outputs.explain_first_sight(cx.now.local, readback, &look, cx.timing);
+                let found = (readback, &scan.inherited[..]);
+                self.outputs.explain_inherited(cx.now.local, found, &look, cx.timing);
             } else if self.outputs.may_hide_a_stop(cx.now.local, readback, &look, cx.timing) {
                 return;
             } else {
@@ -398,13 +413,17 @@ impl Pair {
     fn permit(&mut self, cx: &Context<'_>, id: StateId, task: &Task) -> Option<Permit> {
         let (now, writer) = (cx.now.local, self.writer?);
         let (heard, spare) = (cx.heard(task.writer)?, cx.fenced(self.partners[1 - writer].id));
+        let partner = cx.heard(self.partners[1 - writer].id);
+        let is_alone = partner
+            .is_none_or(|it| !it.report.ready || it.age > cx.timing.lease * GONE_AFTER_LEASES);
         let watch = &mut self.partners[writer].watch;
         if self.permits.is_repeat(id) {
             watch.ask_again(now)
         } else {
             watch.ask(now)
         }
-        let allowance = watch.allowance(self.spare != Spare::Unable);
+        let allowance =
+            if is_alone { ALLOWANCE_ALONE } else { watch.allowance(self.spare != Spare::Unable) };
         let until = self.permits.give(cx, (self.turn, id), &heard, allowance);
         if let Some(outputs) = task.outputs_of(id) {
             self.unobeyed_since.get_or_insert((now, id));
@@ -598,13 +617,7 @@ impl Driver {
         };
         pair.partner(from).watch.hear_receipt(now.local, now.local - took, report.quote.stamp);
         let obeyed = report.pair.and_then(|it| it.obeyed).map(|it| it.state);
-        // A writer that has lost outputs which the spare has not, has not written all that it obeyed.
-        let spare = self.line.partner(from).and_then(|it| self.elector.gateway_view(now, it));
-        let accounts = self.elector.accounts();
-        let has_lost = spare.is_some_and(|it| accounts.has_lost_outputs(&report, &it.report));
-        if let Some(state) = report.pair.and_then(|it| it.written)
-            && !has_lost
-        {
+        if let Some(state) = report.pair.and_then(|it| it.written) {
             pair.outputs.note_written(now.local, state, &self.line.timing);
         }
         if from == self.tasks[section].writer {

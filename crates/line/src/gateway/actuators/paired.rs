@@ -11,6 +11,7 @@ impl Actuators {
             (actuator.is_upset, actuator.is_unchecked) = (true, false);
             (actuator.stays_safe, actuator.was_safe) = (false, false);
             (actuator.is_untold, actuator.is_retold) = (false, false);
+            actuator.is_inherited = false;
         }
         (self.hold_until, self.controlled_from, self.latches) = (None, None, None);
         self.upsets = self.upsets.wrapping_add(1);
@@ -56,6 +57,15 @@ impl Actuators {
     /// The positions of those that are in reach, and that only commands move.
     pub fn that_follow_commands(&self) -> impl Iterator<Item = usize> {
         (0..self.each.len()).filter(|&at| !self.each[at].is_lost && !self.each[at].takes_actions)
+    }
+
+    /// The positions of those that a writer has found as the one before it may have left them, since the last command.
+    pub fn inherited(&self) -> Vec<u16> {
+        self.positions(|actuator| actuator.is_inherited)
+    }
+
+    pub fn stop(&self, position: usize) -> f32 {
+        self.stops[position]
     }
 
     pub fn has_doses(&self) -> bool {

@@ -21,7 +21,7 @@ impl Actuators {
         now: LocalTime,
     ) {
         let rests = Vec::from_iter(line.actuators_of(section).iter().map(|it| it.rest));
-        let Self { mut each, safe_state, timing, tells_lateness, .. } =
+        let Self { mut each, safe_state, stops, timing, tells_lateness, .. } =
             Self::new(line, section, &rests, now);
         for it in each.iter_mut() {
             (it.is_upset, it.is_added) = (!is_driven, is_driven);
@@ -34,7 +34,7 @@ impl Actuators {
                 Actuator { takes_actions, has_interlocks, has_distant_interlocks, safe, ..old };
         }
         (self.each, self.safe_state, self.timing) = (each, safe_state, timing);
-        self.tells_lateness = tells_lateness;
+        (self.stops, self.tells_lateness) = (stops, tells_lateness);
         for dose in &mut self.doses {
             dose.position = positions[dose.position].expect("the others have been cut");
             let first = line.gateways[section.index()].actuators.start;

@@ -9,7 +9,7 @@ fn at(millis: u64) -> LocalTime {
 }
 
 fn valve(value: f32, has_moved: bool) -> [Found; 1] {
-    [Found { position: 0, value, has_moved }]
+    [Found { position: 0, value, has_moved, is_inherited: false }]
 }
 
 /// Control has had its valve at `value` since time 0.
@@ -44,7 +44,7 @@ impl Actuators {
 /// A watchdog that trips just ahead of a write to the valve leaves the same.
 #[test]
 fn a_pump_that_is_stopped_at_its_device_does_not_shut_the_valve_beside_it() {
-    let (mut actuators, pump) = (dosing(1_000), Found { position: 1, value: 0.0, has_moved: true });
+    let (mut actuators, pump) = (dosing(1_000), Found { position: 1, ..valve(0.0, true)[0] });
     actuators.find(at(100), &[valve(50.0, false)[0], pump]);
     assert_eq!((actuators.each[0].commanded, actuators.each[0].was_safe), (50.0, false));
 }
@@ -112,13 +112,17 @@ fn a_dose_runs_its_time_but_is_not_done_while_a_write_that_kept_it_open_may_yet_
 }
 
 #[test]
-fn a_dose_that_was_to_outlast_the_hold_is_cut_by_the_safe_state_however_late_that_comes() {
-    let mut actuators = dosing(10_000);
-    actuators.pump_moved(80.0, 0, 0);
-    assert_eq!(actuators.end_actions(at(11_000)), []);
-    actuators.fall_safe(at(11_000)).unwrap();
-    actuators.pump_moved(0.0, 500, 11_010);
-    assert_eq!(actuators.verdict(11_010), Some((500, Some(Cut::SafeState))));
+fn a_dose_that_was_to_outlast_the_hold_is_cut_by_the_safe_state_unless_it_may_have_run_too_long() {
+    for (asked, verdict) in
+        [(10_900, (500, Some(Cut::SafeState))), (10_000, (11_010, Some(Cut::Late)))]
+    {
+        let mut actuators = dosing(asked);
+        actuators.pump_moved(80.0, 0, 0);
+        assert_eq!(actuators.end_actions(at(11_000)), []);
+        actuators.fall_safe(at(11_000)).unwrap();
+        actuators.pump_moved(0.0, 500, 11_010);
+        assert_eq!(actuators.verdict(11_010), Some(verdict));
+    }
 }
 
 #[test]
@@ -208,5 +212,17 @@ fn a_pump_that_barely_turns_is_told_from_one_that_its_watchdog_has_stopped() {
         let mut actuators = driven(0.45);
         actuators.find(at(100), &valve(found, true));
         assert_eq!((actuators.outputs()[0], actuators.readback().unwrap().safe), (found, safe));
+    }
+}
+
+#[test]
+fn a_restart_moves_a_valve_that_fails_open_only_if_it_is_found_away_from_its_rest() {
+    let mut line = baton_model::example(3);
+    line.actuators[1].safe = Some(100.0);
+    for (found, moves) in [(0.0, vec![]), (40.0, vec![(1, 100.0)]), (100.0, vec![])] {
+        let mut actuators = Actuators::new(&line, GatewayId(0), &[0.0, 0.0], at(0));
+        assert_eq!(actuators.first_moves(), []);
+        let vent = Found { position: 1, ..valve(found, true)[0] };
+        assert_eq!(actuators.find(at(100), &[valve(50.0, true)[0], vent]), moves, "{found}");
     }
 }

@@ -67,6 +67,8 @@ pub(super) struct Pair {
     pub accounting: Accounting,
     /// Whether our last scan is from before the devices answered a call.
     lacks_readings: bool,
+    /// How long after its cycle's beginning it was taken, unless we are the writer.
+    pub into_its_cycle: Duration,
     recall: Recall,
     is_yielding: bool,
     is_drained: bool,
@@ -97,6 +99,7 @@ impl Pair {
             reach: Reach::default(),
             accounting: Accounting::default(),
             lacks_readings: true,
+            into_its_cycle: Duration::ZERO,
             recall: Recall::default(),
             is_yielding: false,
             is_drained: false,
@@ -147,7 +150,8 @@ impl Pair {
         (self.lacks_readings, self.reach.is_fresh) = (true, false);
     }
 
-    pub fn note_scan(&mut self, now: LocalTime) {
+    pub fn note_scan(&mut self, now: LocalTime, into_its_cycle: Duration) {
+        self.into_its_cycle = if self.is_writer() { Duration::ZERO } else { into_its_cycle };
         self.lacks_readings &= self.duty == Duty::Spare || !self.reach.is_fresh;
         self.recall.note_scan(now, self.is_writer(), &self.accounting.account);
     }
@@ -280,7 +284,8 @@ impl Gateway {
         let Some(pair) = &mut self.pair else { return };
         let standing = |position| (position, last_move(position).map(|last| last.value));
         pair.progress.note_standing(self.actuators.that_follow_commands().map(standing));
-        for (position, off) in motors_behind(&self.line, self.me) {
+        for position in motors_behind(&self.line, self.me) {
+            let off = self.actuators.stop(position);
             let is_on = last_move(position).is_some_and(|last| !stands_safe(last.value, off));
             pair.progress.note_motor(position, is_on, pair.obeyed.map(|it| it.state));
         }

@@ -153,3 +153,76 @@ fn in_many_switches_during_doses_none_runs_twice_and_none_that_was_short_or_long
     println!("{switches} switches during {} doses, of which {done} were done", seeds * 10);
     assert!(switches as u64 > seeds * 9);
 }
+
+#[test]
+fn a_dose_that_ran_on_while_its_only_writer_was_frozen_is_not_said_to_have_been_ended_early() {
+    over_seeds(12, |seed| {
+        let mut story = one_pair(seed);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.kill(&[spare]);
+        story.wait(3_000);
+        story.begin_paired_dose(1, 1_000);
+        story.wait(250);
+        let frozen = story.inject(Fault::Stall(writer, None));
+        story.wait([2_800, 7_000][seed as usize % 2]);
+        story.heal(frozen);
+        story.wait(2_000);
+        let verdict = story.paired_verdict(A, 1, 1_000);
+        let is_true = matches!(verdict, Outcome::Cut { why: Cut::Late | Cut::DeviceLost, ran } if ran > ms(2_500));
+        assert!(is_true, "{seed}: {verdict:?}");
+    });
+}
+
+#[test]
+fn a_long_dose_is_done_only_if_its_gateways_clock_keeps_pace_with_the_copies() {
+    let rates = [0, 40, 9, -9, -17];
+    over_seeds(10, |seed| {
+        let (mut story, percent) = (one_pair(seed), rates[seed as usize % rates.len()]);
+        story.inject(Fault::ClockRate(story.writer(G1), percent));
+        story.wait(3_000);
+        story.begin_paired_dose(1, 20_000);
+        story.wait(25_000);
+        let verdict = story.paired_verdict(A, 1, 20_000);
+        assert_eq!(verdict == Outcome::Done, percent == 0, "{percent}%: {verdict:?}");
+    });
+}
+
+/// The valve creeps by 1% in each second of control's clock, by which phases time their feeds.
+#[test]
+fn controls_clock_keeps_true_time_through_many_switches() {
+    over_seeds(6, |seed| {
+        let (mut story, mut dice) = (one_pair(seed), fastrand::Rng::with_seed(seed));
+        let (began, from) = (story.world.now(), story.outputs(G1)[VALVE]);
+        for _ in 0..25 {
+            story.wait(dice.u64(..100));
+            let deaf = story.deal(Blow::WriterDeaf);
+            story.wait(500);
+            story.heal(deaf);
+            story.wait(1_000);
+        }
+        assert!(story.switches() > 15, "{seed}: {}", story.switches());
+        let (took, crept) = (story.world.now() - began, story.outputs(G1)[VALVE] - from);
+        assert!((took.as_secs_f32() - crept).abs() < 0.2, "{seed}: {crept}% in {took:?}");
+    });
+}
+
+/// Its kernel would kill it if it stalled with a write that TCP could repeat after its permit.
+#[test]
+fn a_writer_whose_partner_is_gone_has_permits_that_outlast_tcps_repeats() {
+    let mut story = one_pair(0);
+    let (writer, spare) = (gateway(story.writer(G1)), story.spare(G1));
+    let longest_left = |story: &mut Story| {
+        let left = (0..25).map(|_| {
+            story.wait(4);
+            story.world.permit(writer).unwrap() - story.world.time_at(writer).unwrap()
+        });
+        left.max().unwrap()
+    };
+    assert!(longest_left(&mut story) < ms(200));
+    story.kill(&[spare]);
+    story.wait(3_500);
+    for _ in 0..20 {
+        assert!(longest_left(&mut story) > ms(650));
+    }
+    story.end_undisturbed(());
+}

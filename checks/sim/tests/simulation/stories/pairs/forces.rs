@@ -44,3 +44,27 @@ fn a_reset_during_the_switch_ends_that_force() {
         assert_eq!(story.world.force_phase(copy(A), "T1-DP"), Some(ForcePhase::Upset));
     });
 }
+
+#[test]
+fn a_force_that_ended_in_the_partners_turn_does_not_come_back_with_a_switch() {
+    let amendments =
+        &[("actions = true", "actions = true, interlocks = [{ when = 'TE > 80', delay_s = 30 }]")];
+    let setup = Setup { gateways: 1, is_paired: true, amendments, ..Setup::default() };
+    let mut story = Story::of_pairs(setup, Conditions::HEALTHY, 0);
+    let switch = |story: &mut Story| {
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.world.ask_to_yield(copy(A), gateway(writer));
+        story.within(2_000, |story| story.writer(G1) == spare);
+    };
+    story.world.force(copy(A), "T1-DP", 60.0, ms(3_000));
+    story.wait(1_000);
+    switch(&mut story);
+    story.wait(4_000);
+    story.world.set_sensor("T1-TE", 90.0);
+    story.wait(500);
+    switch(&mut story);
+    for _ in 0..200 {
+        story.wait(10);
+        assert_eq!(story.outputs(G1)[PUMP], 0.0);
+    }
+}

@@ -8,7 +8,7 @@ use baton_model::SHOWN_WITHIN;
 
 use crate::modbus::heartbeat::Beat;
 
-/// So four readings show a gateway.
+/// So it takes four readings to show a gateway.
 const STRIDES_OF_A_GATEWAY: u32 = 3;
 /// A gateway writes no more often than this, at the shortest cycle, but for a few beats in a row.
 const SHORTEST_STEP: Duration = Duration::from_millis(5);
@@ -24,6 +24,8 @@ pub struct Pulse {
     /// How often in a row it has moved on along the sequence, and in how many readings a next step has been overdue.
     strides: u32,
     still_for: u32,
+    /// The time since the first reading.
+    watched_for: Duration,
 }
 
 impl Pulse {
@@ -31,6 +33,9 @@ impl Pulse {
     /// A run of strides ends with any other change, or once it has [stood still](Self::has_stood_still).
     pub fn note(&mut self, word: Option<u16>, elapsed: Duration, patience: u32) {
         self.unchanged_for += elapsed;
+        if self.last.is_some() {
+            self.watched_for += elapsed;
+        }
         let Some(word) = word.filter(|&word| Some(word) != self.last) else {
             if self.unchanged_for > SHOWN_WITHIN {
                 self.still_for = self.still_for.saturating_add(1);
@@ -62,8 +67,10 @@ impl Pulse {
         self.strides > 0
     }
 
+    /// Until they must all have shown, the strides may be the last of this gateway's own earlier life.
     pub fn is_a_gateways(&self) -> bool {
-        self.strides >= STRIDES_OF_A_GATEWAY
+        let last_stride_after = self.watched_for.saturating_sub(self.unchanged_for);
+        self.strides >= STRIDES_OF_A_GATEWAY && last_stride_after > SHOWN_WITHIN
     }
 }
 
@@ -114,7 +121,8 @@ mod tests {
     fn a_gateway_shows_through_an_image_that_is_renewed_once_a_second() {
         for cycles in 1..=11 {
             let beats = std::iter::successors(Some(Beat::any()), |beat| Some(beat.next()));
-            let words = beats.step_by(cycles).take(4).map(Beat::word);
+            let words =
+                beats.step_by(cycles).take(4.max(12_usize.div_ceil(cycles) + 1)).map(Beat::word);
             assert!(shows_a_gateway(shown_for(cycles, words)), "{cycles}");
         }
     }
@@ -126,10 +134,13 @@ mod tests {
     }
 
     #[test]
-    fn four_readings_show_a_gateway_at_any_pace() {
+    fn a_gateway_shows_at_any_pace_once_an_earlier_lifes_beats_must_have_ended() {
         for steps in 1..=20 {
             let beats = std::iter::successors(Some(Beat::any()), |beat| Some(beat.next()));
-            assert!(shows_a_gateway(beats.step_by(steps).take(4).map(Beat::word)), "{steps}");
+            let words = beats.step_by(steps).map(Beat::word);
+            assert!(shows_a_gateway(words.clone().take(12)), "{steps}");
+            let last = words.clone().nth(10).unwrap();
+            assert!(!shows_a_gateway(words.take(11).chain([last; 30])), "{steps}");
         }
     }
 }
