@@ -29,9 +29,11 @@ const offsets = new Map();
 
 /** The copy answered, and said no. */
 export class Refusal extends Error {
-  constructor(status, detail) {
+  /** @param {number} status @param {string} detail @param {"none" | "stops" | "unknown"} effect what the request has changed */
+  constructor(status, detail, effect = "unknown") {
     super(detail);
     this.status = status;
+    this.effect = effect;
   }
 }
 
@@ -138,8 +140,9 @@ async function send(root, path, body, signal, more = {}) {
   noteTime(root, askedAt, response);
   noteRealm(root, response);
   clocks.set(root, { theirs: Number(response.headers.get("baton-clock-ms")), at: performance.now() });
-  if (!response.ok) throw new Refusal(response.status, (await response.json()).detail);
-  return response;
+  if (response.ok) return response;
+  const { detail, effect } = await response.json();
+  throw new Refusal(response.status, detail, effect);
 }
 
 /** The copy that served the page could read the token in any case. No other is shown it whole. */

@@ -13,9 +13,6 @@ const PAUSE_MS = 200;
 /** A copy that has not answered a write is probed, and is silent unless it answers that. A browser has pauses of its own. */
 const [PROBE_AFTER_MS, SILENT_AFTER_MS] = [100, 400];
 const WRITE = "/v1/write";
-/** How a copy says that a 503 has left everything as it was. */
-const UNCHANGED = /nothing (was|has) changed|catching up/;
-const STOPPED = /carried out, but is not saved/;
 const OTHER_UNIT = /would take .* and not as/;
 /** Every request under one key gets the same of these refusals. */
 const VERDICTS = [409, 412, 422];
@@ -97,8 +94,8 @@ export async function deliverOnce(line, copy, path, body, key) {
     return await change(line.roots[copy], path, { body, key, patience: key ? WRITES_PATIENCE_MS : PATIENCE_MS });
   } catch (error) {
     if (!(error instanceof Refusal)) throw new Failure("unknown", `copy ${copy} did not answer; it may or may not take effect`);
-    if (STOPPED.test(error.message)) throw new Failure("unsaved", error.message);
-    const state = error.status < 500 || UNCHANGED.test(error.message) ? "refused" : "unknown";
+    if (error.effect === "stops") throw new Failure("unsaved", error.message);
+    const state = error.status < 500 || error.effect === "none" ? "refused" : "unknown";
     throw new Failure(error.status === 412 && !OTHER_UNIT.test(error.message) ? "overtaken" : state, error.message, error.status);
   }
 }

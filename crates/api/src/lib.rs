@@ -47,7 +47,7 @@ pub use self::machines::*;
 pub use self::networks::*;
 pub use self::operator::*;
 pub use self::overrides::*;
-pub use self::problem::{PROBLEM_JSON, UNSAVED_REFUSAL};
+pub use self::problem::PROBLEM_JSON;
 pub use self::programs::*;
 pub use self::readings::*;
 pub use self::records::*;

@@ -5,20 +5,17 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 
-use crate::Problem;
+use crate::{Effect, Problem};
 
 /// The content type of a [`Problem`].
 pub const PROBLEM_JSON: &str = "application/problem+json";
-
-/// It follows the reason in a 503, if a keyed request was refused and no majority has heard of that.
-pub const UNSAVED_REFUSAL: &str =
-    "nothing has changed, but no majority could save this refusal, so a repeat may be taken";
 
 impl Problem {
     /// An error with this status, and these words for the client.
     pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
         let title = status.canonical_reason().unwrap_or_default().to_owned();
-        Self { title, status: status.as_u16(), detail: detail.into() }
+        let effect = if status.is_client_error() { Effect::None } else { Effect::Unknown };
+        Self { title, status: status.as_u16(), detail: detail.into(), effect, reason: None }
     }
 }
 

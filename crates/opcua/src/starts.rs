@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_api::client::{CopyClient, Error};
-use baton_api::{BatchOrder, BatchUnit};
+use baton_api::{BatchOrder, BatchUnit, Reason};
 use baton_model::PointId;
 use opcua::types::{AttributeId, NumericRange, StatusCode, Variant, WriteValue};
 
@@ -91,7 +91,9 @@ impl Start {
         let order = BatchOrder::Start { recipe: recipe.into(), lot, formula, parameters, units };
         match copy.order_batch(unit, number, &order).await {
             Ok(receipt) if receipt.is_taken => StatusCode::Good,
-            Err(Error::Refused { status: 409, .. }) => StatusCode::BadInvalidState,
+            Err(error @ Error::Refused { status: 409, .. }) if !error.is_for(Reason::Overtaken) => {
+                StatusCode::BadInvalidState
+            }
             Err(error) if error.changed_nothing() => values::status_of_error(&error),
             _ => StatusCode::BadTimeout,
         }

@@ -149,13 +149,14 @@ mod tests {
 
     #[test]
     fn a_refusal_that_changed_nothing_is_told_from_one_that_may_have() {
-        let status = |detail: &str| {
-            status_of_write(&Err(Error::Refused { status: 503, detail: detail.into() }))
+        use baton_api::Effect;
+        let status = |effect| {
+            let detail = "no point is named `nothing has changed`".into();
+            status_of_write(&Err(Error::Refused { status: 503, detail, effect, reason: None }))
         };
-        assert_eq!(status("this copy is catching up"), StatusCode::BadOutOfService);
         assert_eq!(
-            status("every stop in this write has been carried out, but is not saved yet"),
-            StatusCode::BadTimeout
+            [Effect::None, Effect::Stops, Effect::Unknown].map(status),
+            [StatusCode::BadOutOfService, StatusCode::BadTimeout, StatusCode::BadTimeout]
         );
     }
 }

@@ -70,7 +70,7 @@ pub async fn write(
             }
         }
     }
-    refuse_partial_starts(&names, &mut wanted);
+    refuse_partial_orders(&names, &mut wanted);
     let batch: Vec<_> = wanted.iter().flatten().cloned().collect();
     let patience = patience(request.request_header.timeout_hint);
     let saved = match (batch.is_empty(), &start) {
@@ -115,12 +115,15 @@ fn refuse_contradictions(wanted: &mut [Result<(String, f64)>]) {
     }
 }
 
-/// A batch must not start on a parameter's old value because its new one was refused.
-fn refuse_partial_starts(names: &[&str], wanted: &mut [Result<(String, f64)>]) {
-    let refused = names.iter().zip(&*wanted).filter(|it| it.1.is_err());
-    let recipes: HashSet<_> = refused.filter_map(|it| Some(it.0.split_once('.')?.0)).collect();
-    for (name, write) in names.iter().zip(wanted).filter(|it| it.1.is_ok()) {
-        if name.strip_suffix(".START").is_some_and(|it| recipes.contains(it)) {
+/// A start must not go by a parameter's old value because its new one was refused, nor a question by the last answer.
+/// A node that is no point has no name here, and may have been meant for any of them.
+fn refuse_partial_orders(names: &[&str], wanted: &mut [Result<(String, f64)>]) {
+    let refused = names.iter().zip(&*wanted).filter(|(_, write)| write.is_err());
+    let refused = HashSet::<_>::from_iter(refused.map(|(&name, _)| name));
+    let blocks = HashSet::<_>::from_iter(refused.iter().map(|name| block_of(name)));
+    for (name, write) in names.iter().zip(wanted) {
+        let is_order = name.ends_with(".START") || name.ends_with(".PROMPT");
+        if is_order && write.is_ok() && (blocks.contains(&block_of(name)) || refused.contains("")) {
             *write = Err(StatusCode::BadInvalidArgument);
         }
     }
@@ -199,7 +202,18 @@ mod tests {
         let names = ["K-A.Kg", "K-A.START", "K-A.Time", "L-A.START"];
         let mut wanted = names.map(|it| Ok((it.into(), 1.0)));
         wanted[0] = Err(StatusCode::BadOutOfRange);
-        refuse_partial_starts(&names, &mut wanted);
+        refuse_partial_orders(&names, &mut wanted);
         assert_eq!(wanted.map(|it| it.is_ok()), [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_prompt_is_refused_with_its_answer_and_any_order_with_an_unknown_node_but_no_stop() {
+        for (refused, is_started) in [("K-BATCH.ANSWER", true), ("", false)] {
+            let names = [refused, "K-BATCH.PROMPT", "K-BATCH.STOP", "K-A.START"];
+            let mut wanted = names.map(|it| Ok((it.into(), 1.0)));
+            wanted[0] = Err(StatusCode::BadTypeMismatch);
+            refuse_partial_orders(&names, &mut wanted);
+            assert_eq!(wanted.map(|it| it.is_ok()), [false, false, true, is_started]);
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use baton_api::Reason;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 
@@ -162,8 +163,9 @@ impl LineClient {
             })?;
         }
         if self.experience.has_met_survivor() || Instant::now() > until {
-            let detail = "not asked, since it might not know the write for a repeat".into();
-            return Err(Error::Refused { status: 503, detail });
+            return Err(Error::unavailable(
+                "not asked, since it might not know the write for a repeat",
+            ));
         }
         Ok(())
     }
@@ -300,7 +302,7 @@ impl Errand<'_> {
     fn hear(&mut self, error: &Error) {
         self.is_open |= !error.changed_nothing();
         self.has_stopped |= error.has_stopped_unsaved();
-        self.has_cost |= !matches!(error, Error::NotSent(_)) && !error.is_catching_up();
+        self.has_cost |= !matches!(error, Error::NotSent(_)) && !error.is_for(Reason::CatchingUp);
     }
 }
 

@@ -18,12 +18,16 @@ use super::routes::{Route, Routes};
 use super::{Watch, Write};
 use crate::binding::Audience;
 use crate::{
-    ActionAnswer, ActionRequest, Catalog, ClientTiming, Readings, Status, WatchRequest, Written,
-    tls,
+    ActionAnswer, ActionRequest, Catalog, ClientTiming, Effect, Readings, Reason, Status,
+    WatchRequest, Written, tls,
 };
 
 /// Longer than any copy takes to give up on a majority.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Before a part of a watch is asked for again, and for how long it is.
+const PAUSE: Duration = Duration::from_millis(500);
+const FOR_A_PART: Duration = Duration::from_secs(30);
 
 /// Why a request brought no answer to use.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -41,6 +45,10 @@ pub enum Error {
         status: u16,
         /// The copy's reason.
         detail: String,
+        /// What the request has changed.
+        effect: Effect,
+        /// Why, where that matters to a program.
+        reason: Option<Reason>,
     },
     /// The copy claimed success in a body that makes no sense.
     #[error("the answer makes no sense: {0}")]
@@ -48,36 +56,39 @@ pub enum Error {
 }
 
 impl Error {
+    /// That of a copy which cannot serve for now, and has changed nothing.
+    pub fn unavailable(detail: &str) -> Self {
+        Self::Refused { status: 503, detail: detail.into(), effect: Effect::None, reason: None }
+    }
+
+    /// Whether the copy has refused for this reason.
+    pub fn is_for(&self, why: Reason) -> bool {
+        matches!(self, Self::Refused { reason, .. } if *reason == Some(why))
+    }
+
     /// Whether the copy is well, and only asks this token to wait.
     pub fn is_busy(&self) -> bool {
         matches!(self, Self::Refused { status: 429, .. })
     }
 
-    /// Whether the copy has only just started, and takes no request yet.
-    pub fn is_catching_up(&self) -> bool {
-        matches!(self, Self::Refused { detail, .. } if detail.contains("catching up"))
-    }
-
-    /// Whether the request is sure to have had no effect. A 503 says so only in its words.
+    /// Whether the request is sure to have had no effect.
     pub fn changed_nothing(&self) -> bool {
-        let assurances =
-            ["catching up", "nothing has changed", "nothing was changed", "was not started"];
         match self {
             Self::NotSent(_) | Self::Refused { status: 400..=499, .. } => true,
-            Self::Refused { detail, .. } => assurances.iter().any(|&words| detail.contains(words)),
+            Self::Refused { effect, .. } => *effect == Effect::None,
             Self::NoAnswer(_) | Self::Malformed(_) => false,
         }
     }
 
     /// Whether the stops in a write are in effect, though it has not been saved.
     pub fn has_stopped_unsaved(&self) -> bool {
-        matches!(self, Self::Refused { detail, .. } if detail.contains("carried out, but is not saved"))
+        matches!(self, Self::Refused { effect: Effect::Stops, .. })
     }
 
     /// Whether the request itself is at fault, so that it is not to be repeated at another copy.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Refused { status: 400..=407 | 409..=428 | 430..=499, .. })
-            || matches!(self, Self::Refused { detail, .. } if detail.contains(crate::UNSAVED_REFUSAL))
+            || self.is_for(Reason::UnsavedRefusal)
     }
 }
 
@@ -266,9 +277,24 @@ impl CopyClient {
 
     /// Begins to watch points. The timeout covers only that beginning.
     pub async fn watch(&self, request: &WatchRequest) -> Result<Watch, Error> {
-        let begin = self.answer(Method::POST, "/v1/watch", |it| it.json(request));
-        let begun = tokio::time::timeout(self.timeout, begin).await;
-        begun.map_err(|elapsed| Error::NoAnswer(elapsed.to_string()))?.map(Watch::new)
+        let mut watch = Watch::default();
+        for (nth, part) in super::watch::parts_of(request).iter().enumerate() {
+            // A large request holds its token's memory at the copy until its first event has been read.
+            watch.read_first_events().await?;
+            let began = Instant::now();
+            watch.add(loop {
+                let begin = self.answer(Method::POST, "/v1/watch", |it| it.json(part));
+                let begun = tokio::time::timeout(self.timeout, begin).await;
+                match begun.map_err(|elapsed| Error::NoAnswer(elapsed.to_string()))? {
+                    // The earlier parts may have used up the token's rate, and would again.
+                    Err(error) if error.is_busy() && nth > 0 && began.elapsed() < FOR_A_PART => {
+                        tokio::time::sleep(PAUSE).await;
+                    }
+                    answer => break answer?,
+                }
+            });
+        }
+        Ok(watch)
     }
 
     /// Writes points as one batch that will not be repeated, and so takes up none of the line's room for keys.

@@ -159,7 +159,7 @@ async fn pursue(
 }
 
 fn is_a_survivors(refusal: &Error) -> bool {
-    matches!(refusal, Error::Refused { detail, .. } if detail.starts_with("a survivor takes no"))
+    refusal.is_for(baton_api::Reason::Survivor)
 }
 
 /// The id becomes part of a URL, where other characters could turn it into another id.

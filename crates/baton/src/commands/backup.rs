@@ -144,10 +144,9 @@ pub async fn ended_batches(line: &LineClient) -> Result<Vec<KeptBatch>> {
         loop {
             let page = copy.kept_batches(before.as_deref()).await?;
             if page.incomplete {
-                let detail =
-                    "it may lack ended batches, since it is still fetching them or its disk fails"
-                        .into();
-                return Err(Error::Refused { status: 503, detail });
+                return Err(Error::unavailable(
+                    "it may lack ended batches, since it is still fetching them or its disk fails",
+                ));
             }
             batches.extend(page.batches);
             before = page.next;

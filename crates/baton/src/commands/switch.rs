@@ -43,10 +43,9 @@ async fn switch(line: &LineClient, to: &str) -> Result<Status> {
     let (needs_key, is_unrepeatable) = (Cell::new(false), Cell::new(false));
     let attempt = async |copy: &CopyClient| {
         if is_unrepeatable.get() {
-            return Err(Error::Refused {
-                status: 503,
-                detail: "not asked, since it would not know the order for a repeat".into(),
-            });
+            return Err(Error::unavailable(
+                "not asked, since it would not know the order for a repeat",
+            ));
         }
         let answer = copy.switch_once(to, &key).await;
         needs_key.update(|did| did || is_open(&answer));

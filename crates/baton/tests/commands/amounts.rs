@@ -115,6 +115,22 @@ fn a_start_that_leaves_an_amount_out_is_not_taken_for_one_that_gave_another() {
 }
 
 #[test]
+fn a_start_leaves_the_next_batchs_amount_to_control_and_can_be_repeated_once_that_is_used_up() {
+    let plant = plant();
+    plant.site.ok("set T-WAIT=1 T-R.Kg=250 T-R.START=0");
+    let start = json!({"order": "start", "recipe": "R", "lot": "L"});
+    assert_eq!(send(&plant, "a", "batches/T/1", &start, "first"), 200);
+    eventually(|| {
+        let readings =
+            block_on(plant.client("b").read_confirmed(&["T-R.Kg"])).map_err(|it| it.to_string())?;
+        if readings.points["T-R.Kg"].value == Some(100.0) { Ok(()) } else { Err("its use".into()) }
+    });
+    assert_eq!(send(&plant, "b", "batches/T/1", &start, "first"), 200);
+    plant.site.ok("set T-WAIT=0");
+    assert_eq!(completed(&plant, 1).batch.parameters["Kg"], 250.0);
+}
+
+#[test]
 fn the_repeat_of_a_refused_request_changes_nothing_though_it_would_now_be_taken() {
     let plant = plant();
     let requests = [

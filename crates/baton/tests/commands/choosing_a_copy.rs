@@ -87,7 +87,7 @@ fn a_pair_is_switched_while_one_copy_is_down_and_another_cannot_catch_up() {
 #[test]
 fn a_switch_that_may_have_been_made_is_never_repeated_without_a_key_to_know_it_by() {
     let plant = Plant::start("--paired");
-    let refusal = r#"{"title": "", "status": 503, "detail": "nothing has changed"}"#;
+    let refusal = r#"{"title": "", "status": 503, "detail": "", "effect": "none"}"#;
     // The answer is lost either to the first order, which has a key, or to the second, which has none.
     for (lost, keyless) in [(0, 0), (1, 1)] {
         let counts = Arc::new([0, 0].map(AtomicUsize::new));

@@ -250,7 +250,7 @@ fn a_bad_question_gets_a_clear_answer_and_only_a_history_may_mend() {
         path,
         &body,
     )) {
-        Err(Error::Refused { status, detail }) => format!("{status} {detail}"),
+        Err(Error::Refused { status, detail, .. }) => format!("{status} {detail}"),
         other => panic!("{other:?}"),
     };
     for (body, words) in [

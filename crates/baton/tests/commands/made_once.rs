@@ -209,6 +209,38 @@ fn the_repeat_of_a_restore_does_not_put_retained_values_back_again() {
 }
 
 #[test]
+fn two_restores_of_one_program_that_come_at_once_are_both_saved() {
+    let site = Site::new();
+    let program = "PROGRAM P VAR_EXTERNAL SP : REAL; END_VAR VAR RETAIN Lots, Hours : DINT; END_VAR
+        IF Lots < 0 OR Hours < 0 THEN SP := 0.0; END_IF; END_PROGRAM";
+    std::fs::write(site.path("p.st"), program).unwrap();
+    site.init_units(
+        &["a", "b", "c"],
+        &format!("{LINE}programs = [{{ name = 'P', file = 'p.st' }}]"),
+    );
+    let plant = &Plant::run(site);
+    for value in ["1", "2", "3", "4", "5"] {
+        std::thread::scope(|scope| {
+            for (copy, name) in [("a", "Lots"), ("b", "Hours")] {
+                let body = json!({"program": "T-P", "values": {"time_ms": 1000, "variables": {name: value}}});
+                let key = format!("{name}{value}");
+                scope.spawn(move || {
+                    assert_eq!(crate::amounts::send(plant, copy, "retained", &body, &key), 200)
+                });
+            }
+        });
+        eventually(|| {
+            let saved = get(plant, "/v1/retained")["programs"]["T-P"]["variables"].take();
+            if saved == json!({"Lots": value, "Hours": value}) {
+                Ok(())
+            } else {
+                Err(saved.to_string())
+            }
+        });
+    }
+}
+
+#[test]
 fn the_repeat_of_a_batchs_hold_does_not_hold_it_again() {
     let site = Site::new();
     put_kettle(&site);

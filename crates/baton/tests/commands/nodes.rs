@@ -243,7 +243,7 @@ fn a_write_that_lay_at_a_frozen_copy_does_not_overwrite_a_later_one() {
     assert!(block_on(plant.client("a").write(&[(RECIPE, 3.0)])).unwrap().saved);
 
     plant.supervisor.resume(&id("c")).unwrap();
-    let Err(Error::Refused { status: 503, detail }) = waiting.join().unwrap() else { panic!() };
+    let Err(Error::Refused { status: 503, detail, .. }) = waiting.join().unwrap() else { panic!() };
     assert!(detail.contains("nothing has changed"), "{detail}");
     plant.site.wait_for_health("healthy");
     std::thread::sleep(Duration::from_secs(1));

@@ -71,7 +71,7 @@ fn a_start_is_saved_once_whether_its_copy_dies_before_or_after_saving_it() {
 #[test]
 fn a_command_that_gets_no_verdict_says_so_though_later_copies_say_that_nothing_changed() {
     let (plant, is_first) = (Plant::start(""), AtomicBool::new(true));
-    let problem = r#"{"title": "", "status": 503, "detail": "nothing has changed"}"#;
+    let problem = r#"{"title": "", "status": 503, "detail": "", "effect": "none"}"#;
     plant.relay(move |request| match request.is("POST /v1/write") {
         true if is_first.swap(false, Ordering::Relaxed) => request.lose_answer(),
         true => drop(request.answer(503, problem)),
@@ -84,7 +84,9 @@ fn a_command_that_gets_no_verdict_says_so_though_later_copies_say_that_nothing_c
 fn a_command_says_when_its_stop_is_in_effect_but_not_saved() {
     let plant = Plant::start("");
     let detail = baton_points::Error::HaltedUnsaved.to_string();
-    let problem = serde_json::json!({"title": "", "status": 503, "detail": detail}).to_string();
+    let problem =
+        serde_json::json!({"title": "", "status": 503, "detail": detail, "effect": "stops"})
+            .to_string();
     plant.relay(move |request| match request.is("POST /v1/write") {
         true => drop(request.answer(503, &problem)),
         false => request.pass(),
@@ -132,7 +134,7 @@ fn a_used_id_is_called_a_repeat_though_the_first_request_was_turned_away() {
     let relayed = format!("{dose} --plant relayed");
     for status in [429, 503] {
         let problem =
-            format!(r#"{{"title": "", "status": {status}, "detail": "nothing has changed"}}"#);
+            format!(r#"{{"title": "", "status": {status}, "detail": "", "effect": "none"}}"#);
         at_the_first(&plant, "PUT", move |request| drop(request.answer(status, &problem)));
         assert_eq!(plant.site.json(&relayed)["repeat"], true, "after a {status}");
     }

@@ -17,9 +17,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, Request};
-use axum::http::StatusCode;
 use baton_api::{PATIENCE_HEADER, Problem};
-use baton_node::copy::{Excess, Service, Terms, TurnedAway};
+use baton_node::copy::{Excess, Refusal, Service, Terms, TurnedAway};
 use baton_os::{clock, tcp};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -78,7 +77,7 @@ impl<T: DeserializeOwned> FreshBody<T> {
             tcp::silence_of_peer(connection.socket).filter(is_fresh).ok_or_else(|| {
                 service.count_refusal(TurnedAway::Stale);
                 let detail = "this copy saw the request too late; nothing has changed";
-                Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+                Problem::from(Refusal::Untried(detail.into(), None))
             })
         };
         let mut waited = fresh_wait()?;

@@ -54,18 +54,29 @@ impl Replica {
     /// Begins to save the key of a change that has found nothing to do. No leader takes it after the `deadline`.
     /// A survivor keeps it with its writes.
     pub fn handle_key(&mut self, now: Now, key: Key, deadline: LocalTime) {
-        if !self.cx.is_surviving() {
-            return self.handle_saved_key(now, key, deadline);
+        self.take_input(now);
+        if self.cx.is_surviving() {
+            return self.survivor.keep_key(&mut self.cx, key);
         }
-        self.take_input(now);
-        self.survivor.keep_key(&mut self.cx, key);
-    }
-
-    /// The same for a key that counts only once a majority has it.
-    pub fn handle_saved_key(&mut self, now: Now, key: Key, deadline: LocalTime) {
-        self.take_input(now);
         let request = Request { key: Some(key), ..Operation::Confirm(Vec::new()).into() };
         _ = self.cx.log.submit(now, request, deadline);
+    }
+
+    /// Begins to save the key of a change that our revision refuses, unless the line has a later one. The answer is an
+    /// [`Effect::Written`](crate::Effect::Written).
+    pub fn handle_refusal(
+        &mut self,
+        now: Now,
+        key: Key,
+        deadline: LocalTime,
+    ) -> Result<crate::Ticket, Error> {
+        self.take_input(now);
+        if self.cx.is_surviving() {
+            return Err(Error::ConditionAtSurvivor);
+        }
+        let (key, revision) = (Some(key), Some(self.cx.revisions.settled()));
+        let request = Request { key, revision, ..Operation::Confirm(Vec::new()).into() };
+        self.writes.submit(&mut self.cx, request, Some(deadline))
     }
 
     /// What became of the first committed request under this key.
@@ -103,6 +114,14 @@ impl Replica {
     /// That value.
     pub fn saved_value(&self, point: PointId) -> f64 {
         self.cx.cell(point).value
+    }
+
+    /// Whether the last order that goes by this point, as a start goes by an amount, wrote it too.
+    pub fn came_with_its_order(&self, point: PointId) -> bool {
+        let orders =
+            self.register_of(point).and_then(|it| self.cx.log.state().values_at_orders(it));
+        let last = orders.and_then(|mut orders| orders.pop());
+        last.is_some_and(|it| it.last_write.is_some_and(|write| write.position == it.order))
     }
 
     /// All the records that the log still has. They are committed, however far behind this copy is.

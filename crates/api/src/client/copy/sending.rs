@@ -134,9 +134,9 @@ impl CopyClient {
             return Ok(response);
         }
         let body = response.bytes().await?;
-        let detail =
-            parse(&body).map_or_else(|_| status.to_string(), |problem: Problem| problem.detail);
-        Err(Error::Refused { status: status.as_u16(), detail })
+        let Problem { detail, effect, reason, .. } =
+            parse(&body).unwrap_or_else(|_| Problem::new(status, status.to_string()));
+        Err(Error::Refused { status: status.as_u16(), detail, effect, reason })
     }
 
     /// Asks a second time if the copy has refused the token for a realm that it has left.

@@ -39,10 +39,10 @@ pub async fn choose(
             RestoreRequest { program: program.clone(), values, dry_run: true, wait: false };
         match copy.restore_retained(&request, &new_key()).await {
             Ok(_) => requests.push(RestoreRequest { dry_run: false, ..request }),
-            Err(Error::Refused { status: 400 | 422, detail }) if args.skip_unfit => {
+            Err(Error::Refused { status: 400 | 422, detail, .. }) if args.skip_unfit => {
                 args.warn(format!("leaving out the retained values of {program}: {detail}"));
             }
-            Err(Error::Refused { status: 400 | 422, detail }) => {
+            Err(Error::Refused { status: 400 | 422, detail, .. }) => {
                 bail!("{detail}; correct `retained` in the file, or add --skip-unfit");
             }
             Err(error) => return Err(error.into()),

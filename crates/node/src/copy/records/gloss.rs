@@ -27,6 +27,8 @@ enum Fact {
     Meaning(String),
     /// That of its values.
     Unit(String),
+    /// The fact before this holds for more registers too, each so far beyond the last.
+    Likewise(Vec<u32>),
 }
 
 impl Gloss {
@@ -88,12 +90,30 @@ impl Gloss {
             let marks = line.marks(|point| codes.get(&point).copied());
             facts.extend(marks.into_iter().map(|(point, _)| (point, Fact::Mark)));
         }
-        Self(
-            facts
-                .into_iter()
-                .filter_map(|(point, fact)| Some((replica.register_of(point)?, fact)))
-                .collect(),
+        Self::of_facts(
+            facts.into_iter().filter_map(|(point, fact)| Some((replica.register_of(point)?, fact))),
         )
+    }
+
+    /// A recipe's points share a few units. To repeat those would make its write too large to travel whole.
+    fn of_facts(facts: impl Iterator<Item = (Register, Fact)>) -> Self {
+        let mut shared = Vec::<(Fact, Vec<Register>)>::new();
+        for (register, fact) in facts {
+            match shared.iter_mut().find(|(other, _)| *other == fact) {
+                Some((_, registers)) => registers.push(register),
+                None => shared.push((fact, vec![register])),
+            }
+        }
+        let mut gloss = Vec::new();
+        for (fact, mut registers) in shared {
+            registers.sort_unstable();
+            gloss.push((registers[0], fact));
+            let steps = Vec::from_iter(registers.windows(2).map(|pair| pair[1].0 - pair[0].0));
+            if !steps.is_empty() {
+                gloss.push((registers[0], Fact::Likewise(steps)));
+            }
+        }
+        Self(gloss)
     }
 
     pub fn is_mark(&self, register: Register) -> bool {
@@ -135,7 +155,18 @@ impl Gloss {
     }
 
     fn about(&self, register: Register) -> impl Iterator<Item = &Fact> {
-        self.0.iter().filter(move |it| it.0 == register).map(|it| &it.1)
+        let before = [None].into_iter().chain(self.0.iter().map(|(_, fact)| Some(fact)));
+        self.0.iter().zip(before).filter_map(move |((first, fact), before)| {
+            let Fact::Likewise(steps) = fact else { return (*first == register).then_some(fact) };
+            let mut at = first.0;
+            for &step in steps {
+                at = at.saturating_add(step);
+                if at == register.0 {
+                    return before;
+                }
+            }
+            None
+        })
     }
 }
 
@@ -155,4 +186,24 @@ fn meaning(line: &Line, point: PointId, value: f64) -> Option<String> {
         _ if point == orders.restart => "restart the batch".into(),
         _ => "answer the batch's question".into(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn points_that_share_their_units_and_first_values_take_about_a_byte_for_each() {
+        let unit = |nth: u32| ["kg/h", "°C", "bar"][nth as usize % 3];
+        let facts = |nth| {
+            [Fact::Unit(unit(nth).into()), Fact::Initial(5.0)].map(|it| (Register(900 - nth), it))
+        };
+        let gloss = Gloss::of_facts((0..100).flat_map(facts));
+        assert!(postcard::to_stdvec(&gloss).unwrap().len() < 260);
+        for nth in 0..100 {
+            let register = Register(900 - nth);
+            assert_eq!((gloss.unit(register), gloss.was(register, None)), (unit(nth), Some(5.0)));
+        }
+        assert_eq!((gloss.unit(Register(901)), gloss.was(Register(800), None)), ("", None));
+    }
 }

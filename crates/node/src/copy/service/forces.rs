@@ -124,7 +124,8 @@ impl Service {
         while !self.is_repeat(key.as_ref())? {
             terms.check_deadline()?;
             let answer = self.change(|thread, now| {
-                if open_state(thread, now).map_err(unavailable)? == State::Survivor {
+                if open_state(thread, now).map_err(|error| self.refusal(error))? == State::Survivor
+                {
                     return Err(Refusal::Conflict(
                         "a survivor runs on no forces, and takes none".into(),
                     ));
@@ -168,10 +169,6 @@ impl Service {
     }
 }
 
-fn unavailable(error: Error) -> Refusal {
-    Refusal::Unavailable(error.to_string())
-}
-
 fn draft(
     thread: &PointThread,
     now: Now,
@@ -190,7 +187,7 @@ fn draft(
     let heard = thread.writer(gateway, now).filter(|it| it.age < line.timing.lease);
     let unheard = || {
         let name = line.name_of(gateway);
-        Refusal::Unavailable(format!("this copy does not hear {name}; nothing was changed"))
+        Refusal::Untried(format!("this copy does not hear {name}; nothing was changed"), None)
     };
     let heard = heard.ok_or_else(unheard)?;
     Ok(Force {

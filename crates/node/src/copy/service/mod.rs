@@ -31,7 +31,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use baton_api::{Problem, Status};
+use baton_api::{Effect, Problem, Reason, Status};
 use baton_model::{Line, LocalTime, Now};
 use baton_os::random;
 use baton_os::threads::AsyncWaiter;
@@ -69,7 +69,11 @@ pub enum Refusal {
     Forbidden(String),
     /// There is too much to do. Nothing has changed.
     Busy(String),
-    /// This copy cannot do it now. The words say whether it may still take effect.
+    /// This copy cannot do it now. Nothing has changed.
+    Untried(String, Option<Reason>),
+    /// Its stops are in effect, and the rest may or may not follow.
+    Stopped(String),
+    /// This copy could not finish it. It may still take effect.
     Unavailable(String),
 }
 
@@ -86,10 +90,16 @@ impl From<Refusal> for Problem {
             }
             Refusal::Passed => {
                 let detail = "a later write has gone ahead of this one; nothing has changed. Look at its points, and write again if you still want to";
-                Self::new(StatusCode::CONFLICT, detail)
+                Self { reason: Some(Reason::Overtaken), ..Self::new(StatusCode::CONFLICT, detail) }
             }
             Refusal::Forbidden(detail) => Self::new(StatusCode::FORBIDDEN, detail),
             Refusal::Busy(detail) => Self::new(StatusCode::TOO_MANY_REQUESTS, detail),
+            Refusal::Untried(detail, reason) => {
+                Self { effect: Effect::None, reason, ..Refusal::Unavailable(detail).into() }
+            }
+            Refusal::Stopped(detail) => {
+                Self { effect: Effect::Stops, ..Refusal::Unavailable(detail).into() }
+            }
             Refusal::Unavailable(detail) => Self::new(StatusCode::SERVICE_UNAVAILABLE, detail),
         }
     }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{
-    ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, RecordKind, State,
+    ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, Reason, RecordKind,
+    State,
 };
 use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
 use baton_points::{self as points, Acted, Command, Error, Heard, MAX_ACTION_ID, Ticket};
@@ -242,17 +243,18 @@ impl Service {
             )),
             Error::Conflict | Error::Untraceable | Error::Overtaken => Refusal::Conflict(words),
             Error::Busy | Error::LedgerFull => Refusal::Busy(words),
-            Error::CatchingUp
-            | Error::Swamped
+            Error::CatchingUp => Refusal::Untried(words, Some(Reason::CatchingUp)),
+            Error::ConditionAtSurvivor | Error::ActionAtSurvivor => {
+                Refusal::Untried(words, Some(Reason::Survivor))
+            }
+            Error::Swamped
             | Error::Revised
-            | Error::NoMajority
             | Error::TooLate
-            | Error::ConditionAtSurvivor
-            | Error::HaltedUnsaved
             | Error::GatewayUnheard
-            | Error::ActionAtSurvivor
             | Error::ActionWhileCutOff
-            | Error::OrderTooLate => Refusal::Unavailable(words),
+            | Error::OrderTooLate => Refusal::Untried(words, None),
+            Error::HaltedUnsaved => Refusal::Stopped(words),
+            Error::NoMajority => Refusal::Unavailable(words),
         }
     }
 }

@@ -5,17 +5,17 @@
 
 use std::time::Duration;
 
-use baton_api::{State, UNSAVED_REFUSAL};
-use baton_points::Key;
+use baton_api::Reason;
+use baton_points::{Error, Key};
 use serde::Serialize;
 
 use super::keys::key_of;
+use super::points::{enlist, open_state, wait_for};
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 
 /// A refusal waits no longer to be saved.
 const PATIENCE: Duration = Duration::from_millis(800);
-const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 /// The refusals that are final. Any other asks for a repeat, or is for want of a role.
 #[derive(Clone, Copy)]
@@ -89,23 +89,30 @@ impl Service {
             .map(Final::again)
     }
 
-    /// Gives the answer. A refusal is final only once a majority has it, since any copy may be sent the repeat.
+    /// Gives the answer. A refusal is final only once the log has taken it, under the revision by which it was made.
+    /// Any copy may be sent the repeat.
     pub(super) async fn save_refusal(&self, key: &Key, refusal: Refusal) -> Refusal {
         let Some((kind, reason)) = Final::of(&refusal) else { return refusal };
-        let is_known = || self.lock().replica.first_answer(key).is_some();
-        let state = self.look(|thread, now| thread.state(now));
-        if !is_known() && !matches!(state, State::CatchingUp | State::Survivor) {
-            let deadline = self.change(|thread, now| {
-                thread.replica.handle_saved_key(now, kind.mark(key), now.local + PATIENCE);
-                now.local + PATIENCE
-            });
-            while !is_known() && self.lock().clock.now().local < deadline {
-                tokio::time::sleep(LOOK_EVERY).await;
-            }
-        }
-        if is_known() {
+        if self.lock().replica.first_answer(key).is_some() {
             return refusal;
         }
-        Refusal::Unavailable(format!("{reason} ({UNSAVED_REFUSAL})"))
+        let answer = self.change(|thread, now| {
+            open_state(thread, now)?;
+            let ticket =
+                thread.replica.handle_refusal(now, kind.mark(key), now.local + PATIENCE)?;
+            Ok(enlist(ticket, &mut thread.writes))
+        });
+        match wait_for(answer).await {
+            Ok(_) => refusal,
+            Err(Error::KeyReused) => self.earlier_refusal(key).unwrap_or_else(|| {
+                let words = "another request under this key has just been taken; repeat this one for its answer";
+                Refusal::Untried(words.into(), None)
+            }),
+            Err(error @ (Error::Revised | Error::CatchingUp)) => self.refusal(error),
+            Err(_) => Refusal::Untried(
+                format!("{reason} (nothing has changed, but no majority could save this refusal, so a repeat may be taken)"),
+                Some(Reason::UnsavedRefusal),
+            ),
+        }
     }
 }

@@ -3,12 +3,15 @@
 use baton_api::{RecordKind, RestoreRequest, Retained, RetainedByProgram, State};
 use baton_control::{Origin, RetainedValues};
 use baton_model::{Append, BookLine, PointKind, Program};
-use baton_points::Key;
 
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
-use crate::copy::records::{Keyed, Remark, number_of};
+use crate::copy::records::Remark;
+
+/// Two restores that have not seen each other get one number, though the program has saved its values between them. The log
+/// then refuses the second, which is drafted again. It takes so many such saves to reach the next number.
+const ROUND: u64 = 1 << 20;
 
 impl Service {
     /// The saved values, as far as this copy knows them.
@@ -39,47 +42,19 @@ impl Service {
             return self.latest().restoring(request).map(drop);
         }
         let key = self.key_for(caller, terms, ("restore", request));
-        let work = async {
-            // The copy that took the first try may have died before it could record that.
-            if !self.is_repeat(key.as_ref())? {
-                self.save_restore(request, terms, key.clone()).await?;
-            }
-            let count = request.values.variables.len();
-            let text = match request.wait {
-                true => "waits for the rest of a restore".into(),
-                false => format!("started again, with {count} retained values from a backup"),
-            };
-            let remark = Remark::new(RecordKind::Order, &request.program, text).by(caller);
-            self.record_once(Keyed::Restore, number_of(key.as_ref(), &""), remark);
-            Ok(())
-        };
+        let count = request.values.variables.len();
+        let text = format!("started again, with {count} retained values from a backup");
+        let work = self.save_bookmark(terms, key.clone(), |service| {
+            let remark = Remark::new(RecordKind::Order, &request.program, &text).by(caller);
+            Ok((service.restoring(request)?, remark))
+        });
         let work = self.remembering_refusal(key.clone(), work);
         let name = &request.program;
         let change = Change::Restore { program: &name[..name.floor_char_boundary(200)] };
         self.on_behalf_of(caller, Role::Engineer, change, work, |()| Outcome::Done).await
     }
 
-    async fn save_restore(
-        &self,
-        request: &RestoreRequest,
-        terms: &Terms,
-        key: Option<Key>,
-    ) -> Result<(), Refusal> {
-        if self.look(|thread, now| thread.state(now)) == State::Survivor {
-            let words = "a survivor cannot restore retained values; bring back a majority";
-            return Err(Refusal::Conflict(words.into()));
-        }
-        // Another copy may have taken the points.
-        self.latest().confirm(&[]).await?;
-        let (program, append) = self.latest().restoring(request)?;
-        self.append_until_saved(terms, key, || {
-            let saved = self.bookmark_of(&program)?.map_or(0, |mark| mark.number);
-            Ok((saved < append.lines[0].number).then(|| append.clone()))
-        })
-        .await
-    }
-
-    fn restoring(&self, request: &RestoreRequest) -> Result<(Program, Append), Refusal> {
+    fn restoring(&self, request: &RestoreRequest) -> Result<Append, Refusal> {
         let RestoreRequest {
             program: tag, values: RetainedByProgram { time_ms, variables }, ..
         } = request;
@@ -88,12 +63,13 @@ impl Service {
             return Err(Refusal::Invalid(format!("there is no program {tag:.80}")));
         };
         let mark = self.bookmark_of(program)?;
-        let last = mark.as_ref().map_or(0, |mark| mark.number);
+        let last = mark.as_ref().map_or(BookLine::FIRST_BOOKMARK, |mark| mark.number);
+        let last = (last | (ROUND - 1)).saturating_add(1);
         let origin =
             if request.wait { Origin::HalfOfBackup } else { self.after_writes_to(program) };
         let append =
             values_in(mark.as_ref()).restored(program, (*time_ms, origin), variables, last);
-        Ok((program.clone(), append.map_err(Refusal::Invalid)?))
+        append.map_err(Refusal::Invalid)
     }
 
     /// Control may be told of a book before it is told of earlier writes.

@@ -23,7 +23,9 @@ impl Service {
         let result = work.await;
         entry.outcome = match &result {
             Ok(answer) => outcome(answer),
-            Err(Refusal::Unavailable(_)) => Outcome::Unknown,
+            Err(Refusal::Unavailable(_) | Refusal::Untried(..) | Refusal::Stopped(_)) => {
+                Outcome::Unknown
+            }
             Err(_) => Outcome::Refused,
         };
         result

@@ -127,12 +127,6 @@ impl Streams {
         Some(turn)
     }
 
-    /// Waits until the earlier writes of its stream have their answers, so that what they wrote can be read.
-    pub async fn await_answers(&self, terms: &Terms) {
-        let Some(place) = terms.place else { return };
-        self.until(place, |stream| stream.open.range(..place.number).next().is_none()).await;
-    }
-
     /// Whether a later write of its stream has gone ahead.
     pub fn is_passed(&self, place: PlaceInStream) -> bool {
         self.look(place, |stream| stream.highest > place.number)

@@ -58,20 +58,26 @@ impl Service {
         request: WriteRequest,
         terms: Terms,
     ) -> Result<WriteAnswer, Refusal> {
-        let key = refusals::key_with_body(caller, &terms, &request);
-        let Some(key) = key else { return self.write_in_turn(caller, request, terms).await };
-        if let Some(refusal) = self.earlier_refusal(&key) {
+        let keys = terms.key.as_ref().map(|name| key_of(caller, name, &request));
+        let Some((key, of_refusal)) = keys.zip(refusals::key_with_body(caller, &terms, &request))
+        else {
+            return self.write_in_turn(caller, request, terms).await;
+        };
+        // A copy that is behind may refuse what another has saved, so the write's own verdict comes first.
+        let saved = || self.lock().replica.first_answer(&key)?.ok();
+        if saved().is_none()
+            && let Some(refusal) = self.earlier_refusal(&of_refusal)
+        {
             return Err(refusal);
         }
-        let has_conditions = !request.conditions.is_empty();
         // The log remembers those that it has judged itself: a failed condition, and a conflict.
-        match self.write_in_turn(caller, request, terms).await {
-            Err(refusal @ Refusal::Invalid(_)) => Err(self.save_refusal(&key, refusal).await),
-            Err(refusal @ Refusal::Changed(_)) if !has_conditions => {
-                Err(self.save_refusal(&key, refusal).await)
-            }
-            answer => answer,
-        }
+        let refusal = match self.write_in_turn(caller, request.clone(), terms).await {
+            Err(refusal @ Refusal::Invalid(_)) => refusal,
+            Err(refusal @ Refusal::Changed(_)) if request.conditions.is_empty() => refusal,
+            answer => return answer,
+        };
+        let refusal = self.save_refusal(&of_refusal, refusal).await;
+        saved().map(|first| answer_to(request, first)).ok_or(refusal)
     }
 
     async fn write_in_turn(
@@ -123,7 +129,7 @@ impl Service {
         let key = terms.key.as_ref().map(|key| format!("{key} stops"));
         let terms = Terms { key, place: None, sent: None, given: None, ..terms };
         service.write_now(caller, only_stops, terms).await?;
-        Err(Refusal::Unavailable(
+        Err(Refusal::Stopped(
             "a later write has gone ahead of this one, so only its stops were saved".into(),
         ))
     }

@@ -1,4 +1,4 @@
-//! The amounts that a start gives its batch. Every route takes them from the recipe's points, as control does.
+//! The amounts that a start gives its batch. Control alone reads those that it leaves out, from the recipe's points.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ impl Service {
         for ((name, point), reading) in recipe.parameters.iter().zip(amounts) {
             let Point { unit, min, max, initial, .. } = self.line().catalog.point(*point);
             // What came with a start is that start's alone, and control is about to say so.
-            let is_of_a_start = reading.version == start.version;
+            let is_of_a_start = reading.version == start.version && start.latest() != Some(0.0);
             let next = if is_of_a_start { initial } else { reading.latest().unwrap_or(initial) };
             parameters.push(RecipeParameter {
                 name: name.clone(),
@@ -34,8 +34,17 @@ impl Service {
         Ok(api::Recipe { name: recipe.name.clone(), parameters })
     }
 
-    /// The same order, which if it is a start leaves out no parameter, and that start's label.
-    pub(super) async fn with_all_amounts(
+    /// Whether this is a start that leaves out an amount which its recipe's last start gave.
+    pub(super) fn lacks_amount_of_last_start(&self, unit: &BatchUnit, order: &BatchOrder) -> bool {
+        let BatchOrder::Start { recipe, parameters, .. } = order else { return false };
+        let all = recipe_named(unit, recipe).into_iter().flat_map(|recipe| &recipe.parameters);
+        let mut left_out = all.filter(|(name, _)| !parameters.contains_key(name));
+        self.is_latest()
+            && left_out.any(|&(_, point)| self.lock().replica.came_with_its_order(point))
+    }
+
+    /// The same order, with every amount if it is a start with a formula, and that start's label.
+    pub(super) fn with_formulas_amounts(
         &self,
         unit: &BatchUnit,
         order: &BatchOrder,
@@ -51,70 +60,24 @@ impl Service {
         if let Some(lot) = lot {
             check_text("a lot number", lot, LONGEST_LOT)?;
         }
-        // An amount may just have been written at another copy. A start with a formula has asked already.
-        if parameters.len() < recipe.parameters.len() && formula.is_none() {
-            self.confirm(&[]).await?;
-        }
         let mut label = Label { lot: lot.clone(), ..Label::default() };
         let mut in_formula = BTreeMap::new();
         if let Some(name) = formula {
             let formula = self.formula_named(&unit.name, &recipe.name, name)?;
             (label.formula, in_formula) = (Some((name.clone(), formula.version)), formula.amounts);
         }
-        let listed = self.listed(recipe)?.parameters;
-        for (RecipeParameter { name, unit, initial: next, .. }, (_, point)) in
-            listed.into_iter().zip(&recipe.parameters)
-        {
+        for (name, point) in &recipe.parameters {
+            let Point { unit, initial, .. } = self.line().catalog.point(*point);
             // A formula makes the same grade every time, whatever has been written for the next batch.
-            let usual = match in_formula.get(&name) {
-                Some(&(amount, _)) => amount,
-                None if formula.is_some() => self.line().catalog.initial(*point),
-                None => next,
-            };
-            let amount = parameters.get(&name).copied().unwrap_or(usual);
-            check_meant(&name, amount, &unit, units.get(&name).unwrap_or(&unit))?;
-            if formula.is_some() && amount != usual {
-                label.departures.push(name.clone());
+            let usual = in_formula.get(name).map_or(initial, |&(amount, _)| amount);
+            let amount = parameters.get(name).copied().unwrap_or(usual);
+            check_meant(name, amount, unit, units.get(name).map_or(unit, |meant| meant))?;
+            if formula.is_some() {
+                label.departures.extend((amount != usual).then(|| name.clone()));
+                parameters.insert(name.clone(), amount);
             }
-            parameters.insert(name, amount);
         }
         Ok((order, label))
-    }
-
-    /// The conditions that the points still have the amounts which a start has taken from them, since it writes those again.
-    pub(super) fn versions_of_amounts(
-        &self,
-        unit: &BatchUnit,
-        asked: &BatchOrder,
-        whole: &BatchOrder,
-    ) -> Result<BTreeMap<String, Option<String>>, Refusal> {
-        let mut conditions = BTreeMap::new();
-        let (
-            BatchOrder::Start { recipe, formula: None, parameters: given, .. },
-            BatchOrder::Start { parameters: amounts, .. },
-        ) = (asked, whole)
-        else {
-            return Ok(conditions);
-        };
-        let recipe = recipe_named(unit, recipe)?;
-        let points = Vec::from_iter(recipe.parameters.iter().map(|&(_, point)| point));
-        let (_, readings) = self.sample_at_once(&points)?;
-        let listed = self.listed(recipe)?.parameters;
-        for ((point, reading), RecipeParameter { name, initial: next, .. }) in
-            points.into_iter().zip(readings).zip(listed)
-        {
-            if given.contains_key(&name) {
-                continue;
-            }
-            if amounts[&name] != next {
-                return Err(Refusal::Conflict(format!(
-                    "{name} was set to {next} while this start waited; nothing was changed, give it again"
-                )));
-            }
-            let version = reading.version.map(|it| it.to_string());
-            conditions.insert(self.line().catalog.name(point), version);
-        }
-        Ok(conditions)
     }
 }
 

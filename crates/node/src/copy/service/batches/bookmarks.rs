@@ -16,7 +16,7 @@ impl Service {
     }
 
     /// Saves what `draft` gives, unless the key has been used. If a rival or a revision comes first, it is drafted again.
-    pub(super) async fn save_bookmark(
+    pub(in crate::copy::service) async fn save_bookmark(
         &self,
         terms: &Terms,
         key: Option<Key>,

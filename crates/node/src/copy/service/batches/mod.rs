@@ -118,9 +118,6 @@ impl Service {
     ) -> Result<BatchReceipt, Refusal> {
         let kind = if is_a_stop(order) { Kind::Stop } else { Kind::Order };
         let _turn = self.0.streams.await_turn(&terms, kind).await;
-        if kind == Kind::Order {
-            self.0.streams.await_answers(&terms).await;
-        }
         let work = self.give_order(caller, (unit, number), order, terms.clone());
         let key = refusals::key_with_body(caller, &terms, &(unit, number, order));
         self.remembering_refusal(key, work).await
@@ -136,7 +133,7 @@ impl Service {
         if let Some(correction) = corrections::correction_in(order) {
             return self.correct_batch(caller, (unit, number), correction, &terms).await;
         }
-        let (asked, is_stop) = (order, is_a_stop(order));
+        let is_stop = is_a_stop(order);
         self.check_limits(&terms, || is_stop)?;
         self.require(caller, Role::Operator)?;
         let line = self.line();
@@ -144,7 +141,7 @@ impl Service {
         if let Some(batch) = self.started_already(caller, (unit, number), order).await? {
             return Ok(BatchReceipt { is_taken: true, batch: Some(batch) });
         }
-        let (order, label) = &self.with_all_amounts(config, order).await?;
+        let (order, label) = &self.with_formulas_amounts(config, order)?;
         let enclosure = (*label != Label::default()).then(|| {
             (Label::book_of(unit), serde_json::to_string(label).expect("a label is plain data"))
         });
@@ -154,7 +151,9 @@ impl Service {
         let receipt = || {
             let its = self.batch_record(unit, number)?;
             let is_taken = its.as_ref().is_some_and(|it| {
-                is_taken(it, order, caller.name()) || has_halted_since(it, order, seen)
+                is_taken(it, order, caller.name())
+                    && !self.lacks_amount_of_last_start(config, order)
+                    || has_halted_since(it, order, seen)
             });
             let batch = its.map(|it| it.batch);
             let is_taken =
@@ -177,12 +176,11 @@ impl Service {
         // A batch that is shown held may have been restarted this instant.
         while !receipt()?.is_taken || *order == (BatchOrder::Hold {}) {
             verdict()?;
-            let mut conditions = self.await_turn(config, number, order).await?;
+            let conditions = self.await_turn(config, number, order).await?;
             if !is_stop && receipt()?.is_taken {
                 break;
             }
             verdict()?;
-            conditions.extend(self.versions_of_amounts(config, asked, order)?);
             let points = values.iter().map(|&(id, it)| (line.catalog.point(id).name.into(), it));
             // A revision may have come while it waited for its turn.
             let meanings =
@@ -468,7 +466,6 @@ fn check(last: Option<&Batch>, next: u32, number: u32, order: &BatchOrder) -> Re
     }
 }
 
-/// A start must have all its amounts.
 fn values_for(
     unit: &BatchUnit,
     number: u32,
@@ -485,7 +482,10 @@ fn values_for(
         }
         BatchOrder::Start { recipe, parameters, .. } => {
             let recipe = amounts::recipe_named(unit, recipe)?;
-            let amounts = recipe.parameters.iter().map(|(name, point)| (*point, parameters[name]));
+            let amounts = recipe
+                .parameters
+                .iter()
+                .filter_map(|(name, point)| Some((*point, *parameters.get(name)?)));
             amounts.chain([(recipe.start, number)]).collect()
         }
         _ => unreachable!("a correction is no write"),

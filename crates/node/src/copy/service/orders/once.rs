@@ -162,7 +162,7 @@ impl Service {
                 return Ok(());
             }
             let words = "this copy is out of step with a majority, so it cannot tell whether that key is new";
-            return Err(Refusal::Unavailable(format!("{words}; nothing has changed")));
+            return Err(Refusal::Untried(format!("{words}; nothing has changed"), None));
         }
     }
 
