@@ -208,6 +208,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [What a node keeps](decisions/what-a-node-keeps.md): a gateway keeps only its part of the line, a copy's tables are narrower, and ordinary traffic stands in for pings. *Current.*
 - [A change counts only on the nodes' own word](decisions/a-change-counts-on-the-nodes-word.md): no folder, sleep or silence is taken for proof. *Current.*
 - [A list of tokens names the lists that it was made from](decisions/a-token-list-names-its-ancestors.md): so an old directory cannot undo a revocation. *Current.*
+- [The running line is the truth](decisions/the-line-is-the-truth.md): a command asks it before changing keys, tokens or nodes. *Current.*
 - [No limit keeps a stop out](decisions/no-limit-keeps-a-stop-out.md): a stop is exempt from its token's limits, and a panic fails only its request. *Current.*
 - [What a revision keeps](decisions/what-a-revision-keeps.md): the plan runs on the holder's state, and what cannot be carried is refused. *Current.*
 - [What the fixes of 0.3.0 cost](decisions/what-the-fixes-of-0-3-cost.md). *Current.*
@@ -286,6 +287,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [An outside check of the speed work](decisions/an-outside-check-of-the-speed-work.md): no new wrong answer, the tests that were replaced, and three known issues that are no limits. *Current.*
 - [An outside check of the last changes before 0.4.0](decisions/an-outside-check-of-the-last-changes.md): six finds, most beside a fix, and a second reading of the tests that were replaced. *Current.*
 - [The last outside check of 0.4.0](decisions/the-last-outside-check-of-0.4.0.md): six clean records, a start that a revision takes back, a pair that still loses a cycle, and two changed tests that were refused. *Current.*
+- [A witness of the host](decisions/a-witness-of-the-host.md): a test excuses a lost cycle or a takeover only where an urgent thread of its own saw the host stall. *Current.*
+- [What was kept of the speed work after 0.4.0](decisions/what-was-kept-of-the-speed-work.md): in four turns with 0.4.0, it lost fewer cycles and writes with a small machine. *Current.*
 
 ## Baselines
 

@@ -279,6 +279,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A beaten write was called saved](a-beaten-write-is-called-saved.md)
 - [A survivor's order is called saved](a-survivors-order-is-called-saved.md)
 - [A survivor's stop was saved without the rest of its write](a-stop-is-saved-without-its-write.md)
+- [A full disk hid a revision from the arbiter](a-full-disk-hides-a-revision-from-the-arbiter.md)
+- [The arbiter could not sign without a line's programs](the-arbiters-safe-lacks-the-programs.md)
 
 ### Security, crashes and hangs
 
@@ -876,6 +878,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [One start on a wrong file dropped saved values](a-wrong-file-dropped-saved-values.md)
 - [A new plant never started on hosts that had run one of the same name](a-new-plant-never-started-on-used-hosts.md)
 - [Listing the copies in another order left the line dark](reordered-copies-left-the-line-dark.md)
+- [A full disk made a later revision void](a-full-disk-makes-a-stopped-apply-void.md)
 
 ### Machinery moves when it should not
 
@@ -901,6 +904,10 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [Removing a dead unit stops its neighbour's pump](removing-a-dead-unit-stops-its-neighbours-pump.md)
 - [A new writer puts off a removed output](a-new-writer-puts-off-a-removed-output.md)
 - [A removed pair leaves its pump on](a-removed-pair-leaves-its-pump-on.md)
+- [A batch during the question kept the old amount](a-batch-during-the-question-keeps-the-old-amount.md)
+- [A line was removed with its valve open](a-line-is-removed-with-its-valve-open.md)
+- [A stopped line's revision kept the next batch's amount](a-stopped-apply-keeps-the-next-batchs-amount.md)
+- [A stopped line's revision turned `auto` into `run`](a-stopped-apply-turns-auto-into-run.md)
 
 ### An epoch falls, or output is late
 
@@ -918,6 +925,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A change that is cut short bars the arbiter](a-cut-short-change-bars-the-arbiter.md)
 - [A moved rack stays refused](a-moved-rack-stays-refused.md)
 - [An abandoned change waits for its newcomer](an-abandoned-change-waits-for-its-newcomer.md)
+- [A revision of many points stalls writes](a-revision-of-many-points-stalls-writes.md)
+- [A repeated `replace` moved a line to the wrong address](replace-repeated-moves-a-line-to-the-wrong-address.md)
 
 ### An answer is wrong
 
@@ -953,6 +962,11 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A line that was added while the others were down stayed unknown to them](a-line-added-in-the-dark-stays-unknown.md)
 - [A past holder gets a newcomer's name](a-past-holder-gets-a-newcomers-name.md)
 - [A revision that was being taken up passed for another file](a-revision-passes-for-another-file.md)
+- [An apply that was cut short left files that did not load](a-cut-apply-leaves-the-plants-files-mixed.md)
+- [An `init` that was cut short left half the shares](a-cut-init-leaves-half-the-shares.md)
+- [A repeated revision of a stopped line could not be rolled back](a-repeated-stopped-apply-cannot-be-rolled-back.md)
+- [A running line was called removed](a-running-line-is-called-removed.md)
+- [`replace` passed over a line that named no host](replace-passes-over-a-line-that-names-no-host.md)
 
 ### Security, crashes and hangs
 
@@ -981,6 +995,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [An export fails after a blackout](an-export-fails-after-a-blackout.md)
 - [The records of 0.2.0 have no checksum](older-records-have-no-checksum.md)
 - [What an unfinished upgrade still lacks](what-an-unfinished-upgrade-still-lacks.md)
+- [A migration drops a program's setting](a-migration-drops-a-programs-setting.md)
+- [An undo passes a line that has run](an-undo-passes-a-line-that-has-run.md)
 
 ### Machinery moves when it should not
 
@@ -995,6 +1011,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A plain restore lifts a valve's limit](a-plain-restore-lifts-a-valves-limit.md)
 - [A restore keeps a later amount](a-restore-keeps-a-later-amount.md)
 - [A backup lacks a damaged batch](a-backup-lacks-a-damaged-batch.md)
+- [A restore starts a sequence that nobody ordered](a-restore-starts-a-sequence-that-nobody-ordered.md)
 
 ### An answer is wrong
 
@@ -1018,6 +1035,10 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A restore says that nothing differs](a-restore-says-that-nothing-differs.md)
 - [A site's backup job became a node](a-backup-job-becomes-a-node.md)
 - [A restored line repeats batch numbers](a-restored-line-repeats-batch-numbers.md)
+- [A migrated line's file is never rewritten](a-migrated-lines-file-is-never-rewritten.md)
+- [A restore checks too little, and says too little](a-restore-checks-too-little.md)
+- [The migration's runbook leaves the line dead](the-migrations-runbook-leaves-the-line-dead.md)
+- [The new program meets an old line](the-new-program-meets-an-old-line.md)
 
 ### Security, crashes and hangs
 
@@ -1116,6 +1137,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A paused history misdated a feed, and a hung disk went unreported](a-paused-history-misdates-a-feed.md)
 - [A lone history cannot check its clock](a-lone-history-cannot-check-its-clock.md)
 - [History forgot what a state was called](history-forgets-what-a-state-was-called.md)
+- [A trend's test waits for one history, and the page asks another](a-trends-test-waits-for-one-history.md)
 
 ## OPC UA and Sparkplug
 
@@ -1250,6 +1272,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A half-dead network is called sound](a-half-dead-network-is-called-sound.md)
 - [A paused copy obeys a handover after its deadline](a-paused-copy-obeys-a-late-handover.md)
 - [A rollback froze a watch](a-rollback-freezes-a-watch.md)
+- [A drain missed a line that had another name for the machine](a-drain-misses-a-line-with-another-name-for-the-machine.md)
 
 ### Security, crashes and hangs
 
@@ -1299,9 +1322,17 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A token for a plant's only line opened the next line too](a-lines-token-opens-a-later-line.md)
 - [A new token brought a revoked one back](a-new-token-revives-a-revoked-one.md)
 - [No rotation worked after a machine had been replaced](a-replaced-machine-blocks-every-rotation.md)
+- [A restored directory undid a rotation](a-restored-directory-undoes-a-rotation.md)
+- [An added copy took a revoked token](an-added-copy-takes-a-revoked-token.md)
+- [A rotation from an older directory cut off a node](a-rotation-from-an-older-directory-stops-a-gateway.md)
+- [A removed copy's token read on](a-removed-copys-token-reads-on.md)
+- [Lost disks revived a revoked token](lost-disks-revive-a-revoked-token.md)
+- [Adding a copy under TLS took every history down](adding-a-copy-takes-every-history-down.md)
+- [A stolen TLS key stayed in use](a-stolen-tls-key-stays-in-use.md)
 - [A viewer's searches locked an operator out](a-viewers-searches-lock-an-operator-out.md)
 - [An old token for one line opens a later one](an-old-lines-token-opens-a-later-line.md)
 - [A read-only folder refuses every token](a-read-only-folder-refuses-every-token.md)
+- [With TLS, an overload keeps itself going](tls-keeps-an-overload-going.md)
 
 ## Tests, the simulator and the audit
 
@@ -1364,3 +1395,4 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [The benchmark counted a line's way home as a needless takeover](the-benchmark-counted-a-way-home.md)
 - [A test revises under a lost survivor's value](a-test-revises-under-a-lost-survivors-value.md)
 - [Three set-ups race on a busy host](three-set-ups-race-on-a-busy-host.md)
+- [A loop's test looks before the takeover](a-loops-test-looks-before-the-takeover.md)
