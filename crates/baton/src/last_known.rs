@@ -52,7 +52,7 @@ pub async fn read_at(
 ) -> Result<BTreeMap<String, Reading>, Error> {
     let mut all = BTreeMap::new();
     for names in points::parts_of(names) {
-        all.extend(copy.last_known(names).await?.points);
+        all.extend(points::read_part(copy, async || copy.last_known(names).await).await?.points);
     }
     Ok(all)
 }

@@ -1,6 +1,7 @@
 //! Choosing points by name or pattern, reading them and showing them.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use baton_admin::client::{
@@ -12,6 +13,15 @@ use crate::print::{self, DOUBTFUL, styled};
 
 /// So many bytes of names fit in a request, and one request is answered at one moment.
 const BYTES_PER_READ: usize = 4_000_000;
+
+/// The longest that a read waits for a token that is over its rate. A copy holds back each refusal, so this does not spin.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
+
+/// What a copy asks of such a token. By then it has its whole allowance.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Other clients of the token may use that up meanwhile.
+const REFUSALS_OF_A_PART: usize = 3;
 
 /// So many of the longest names fit in an address.
 const POINTS_PER_QUERY: usize = 100;
@@ -70,7 +80,8 @@ pub fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> {
     let mut all = Readings { state: State::Serving, points: Default::default(), revision: 0 };
     for names in parts_of(names) {
-        let Readings { state, points, revision } = copy.read(names).await?;
+        let Readings { state, points, revision } =
+            read_part(copy, async || copy.read(names).await).await?;
         all.revision = revision;
         all.points.extend(points);
         if state != State::Serving {
@@ -78,6 +89,49 @@ pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> 
         }
     }
     Ok(all)
+}
+
+/// Repeats a read while its token is over its rate, as any is after a large request.
+pub async fn patiently<T>(read: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let began = Instant::now();
+    loop {
+        match read().await {
+            Err(error) if error.is_busy() && began.elapsed() < LONGEST_WAIT => {}
+            answer => return answer,
+        }
+    }
+}
+
+/// Waits until the token has paid for its earlier requests to this copy.
+pub async fn await_allowance(copy: &CopyClient) -> Result<(), Error> {
+    // It has no body, so its refusal closes no connection.
+    let ask = async || copy.get::<serde::de::IgnoredAny>("/v1/me").await.map(drop);
+    match ask().await {
+        Err(error) if error.is_busy() => patiently(ask).await?,
+        answer => return answer,
+    }
+    tokio::time::sleep(RETRY_AFTER).await;
+    Ok(())
+}
+
+/// The same for a large read, which is sent again only when it will be served. A copy that refuses one hangs up on its body, which can lose the refusal.
+pub async fn read_part(
+    copy: &CopyClient,
+    read: impl AsyncFn() -> Result<Readings, Error>,
+) -> Result<Readings, Error> {
+    for _ in 0..REFUSALS_OF_A_PART {
+        let asked = Instant::now();
+        match read().await {
+            Err(error) if error.is_busy() => {}
+            Err(Error::NoAnswer(_)) if asked.elapsed() < RETRY_AFTER => {}
+            answer => return answer,
+        }
+        // By then that connection is seen to be closed.
+        tokio::time::sleep(RETRY_AFTER).await;
+        await_allowance(copy).await?;
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+    read().await
 }
 
 /// Each fits in one request.

@@ -13,6 +13,7 @@ use rayon::prelude::*;
 
 use crate::backup::{self, Backup};
 use crate::block_on;
+use crate::points::patiently;
 use crate::print::{self, Format};
 use crate::target::Target;
 
@@ -88,7 +89,7 @@ fn take(target: &Target) -> Result<Backup> {
             copy.id(),
             if state == State::Survivor { "a survivor" } else { "provisional" }
         );
-        let overrides = match copy.overrides().await {
+        let overrides = match patiently(async || copy.overrides().await).await {
             // An upgrade begins with a backup, from copies that have no such list.
             Err(Error::Refused { status: 404, .. }) => Vec::new(),
             listed => listed?,
@@ -106,21 +107,21 @@ fn take(target: &Target) -> Result<Backup> {
         let idle = &idle_units(copy).await? & &idle_before;
         let idle = idle.into_iter().map(|it| it.0).collect();
         let mut backup = Backup::now(&line, &catalog, points, idle).await?;
-        for unit in copy.batch_units(1).await? {
+        for unit in patiently(async || copy.batch_units(1).await).await? {
             let last = unit.starting.or(unit.batches.first().map(|batch| batch.number));
             let last = last.unwrap_or(unit.next.saturating_sub(1));
             if last > 0 {
                 backup.last_batches.insert(unit.unit, last);
             }
         }
-        let retained = copy.retained().await?;
+        let retained = patiently(async || copy.retained().await).await?;
         ensure!(
             retained.confirmed,
             "no majority has confirmed what copy {} has of the programs' retained values: try again",
             copy.id()
         );
         backup.retained = retained.programs;
-        let formulas = match copy.formulas().await {
+        let formulas = match patiently(async || copy.formulas().await).await {
             Err(Error::Refused { status: 404, .. }) => return Ok(backup),
             listed => listed?,
         };
@@ -130,7 +131,7 @@ fn take(target: &Target) -> Result<Backup> {
             copy.id()
         );
         backup.formulas = formulas.formulas;
-        if !copy.batch_units_ever(1).await?.is_empty() {
+        if !patiently(async || copy.batch_units_ever(1).await).await?.is_empty() {
             backup.batches = ended_batches(&line).await?;
         }
         Ok(backup)
@@ -142,7 +143,7 @@ pub async fn ended_batches(line: &LineClient) -> Result<Vec<KeptBatch>> {
     let fetch = async |copy: &CopyClient| {
         let (mut batches, mut before) = (Vec::new(), None);
         loop {
-            let page = copy.kept_batches(before.as_deref()).await?;
+            let page = patiently(async || copy.kept_batches(before.as_deref()).await).await?;
             if page.incomplete {
                 return Err(Error::unavailable(
                     "it may lack ended batches, since it is still fetching them or its disk fails",
@@ -163,7 +164,7 @@ pub async fn ended_batches(line: &LineClient) -> Result<Vec<KeptBatch>> {
 
 /// The units that have no batch, each with the number of its last.
 async fn idle_units(copy: &CopyClient) -> Result<BTreeSet<(String, Option<u32>)>> {
-    let mut units = copy.batch_units(1).await?;
+    let mut units = patiently(async || copy.batch_units(1).await).await?;
     units.retain(|it| it.batches.iter().all(Batch::has_ended) && unsaved_state(it).is_none());
     Ok(units.into_iter().map(|it| (it.unit, it.batches.first().map(|it| it.number))).collect())
 }

@@ -20,6 +20,7 @@ use serde::Serialize;
 
 use crate::backup::{self, Backup};
 use crate::block_on;
+use crate::points::await_allowance;
 use crate::print::{self, Format, count};
 use crate::target::Target;
 
@@ -134,6 +135,7 @@ async fn give<'a>(
 ) -> Result<Restored<'a>> {
     let names = choose(args, backup, catalog)?;
     let Readings { state, points: present, .. } = backup::read(copy, &names).await?;
+    await_allowance(copy).await?;
     if !args.only_checks {
         crate::points::warn_unless_serving(state);
     }
@@ -178,6 +180,7 @@ async fn give<'a>(
         values.extend(&changes);
         // Those that move machinery are in the first write, and so in one.
         values.sort_by_key(|it| !effects.contains_key(it.point));
+        await_allowance(copy).await?;
         // These need the highest role, so a token that lacks it has changed nothing.
         formulas::write(line, &formulas).await?;
         if !values.is_empty() || programs.len() > 1 {
@@ -186,7 +189,10 @@ async fn give<'a>(
         let (first, rest) = values.split_at(values.len().min(MAX_BATCH));
         saved = write(line, first).await?;
         retained::write(copy, &programs, false).await?;
-        saved &= write(line, rest).await?;
+        for more in rest.chunks(MAX_BATCH) {
+            await_allowance(copy).await?;
+            saved &= write(line, more).await?;
+        }
         // What a survivor has already may be on its disk alone.
         saved &= !changes.is_empty() || state != State::Survivor;
         ensure!(
@@ -403,13 +409,12 @@ async fn warn_of_outputs_that_stay(
 
 /// Returns whether a majority has it all.
 async fn write(line: &LineClient, changes: &[Change<'_>]) -> Result<bool> {
-    let mut saved = true;
-    for batch in changes.chunks(MAX_BATCH) {
-        let values: Vec<_> = batch.iter().map(|change| (change.point, change.to)).collect();
-        let written = line.write(&Write::new(&values)).await;
-        saved &= written.context("the restore may be incomplete: run it again")?.saved;
+    if changes.is_empty() {
+        return Ok(true);
     }
-    Ok(saved)
+    let values = Vec::from_iter(changes.iter().map(|change| (change.point, change.to)));
+    let written = line.write(&Write::new(&values)).await;
+    Ok(written.context("the restore may be incomplete: run it again")?.saved)
 }
 
 #[cfg(test)]

@@ -176,3 +176,13 @@ fn a_restore_is_refused_under_a_token_and_afterwards_undoes_what_the_survivor_mi
     plant.site.ok("restore backup.json");
     assert_eq!(plant.site.value(RECIPE), 10.0);
 }
+
+/// The catalog alone costs it two seconds of its rate.
+#[test]
+fn a_backup_waits_for_a_token_that_is_over_its_rate() {
+    let Plant { site, .. } = &Plant::start("");
+    let token = site.ok("token add nightly --role viewer --rate 20");
+    let backup = site.command("backup nightly.json").env("BATON_TOKEN", token.trim()).output();
+    let backup = backup.unwrap();
+    assert!(backup.status.success(), "{}", text(backup.stderr));
+}

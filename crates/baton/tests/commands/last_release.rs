@@ -203,6 +203,12 @@ fn a_plant_of_0_4_that_was_stopped_in_a_batch_has_all_that_it_had() {
     }
     assert_eq!([&before, &after].map(|it| &it["batches"][0]["lot"]), ["L-1"; 2]);
     site.ok("restore old.json --dry-run");
+    site.ok("set K1-AGITATOR.TRIP=0");
+    eventually(|| {
+        let refusal = text(site.output("batch resume").stderr);
+        let status = site.ok("batch status");
+        status.contains("is running").then_some(()).ok_or(refusal + &status)
+    });
     plant.assert_audit_is_clean();
 }
 
