@@ -29,8 +29,8 @@ pub struct Write {
     pub deadline: Option<LocalTime>,
     /// When its client sent it, if that may give up without hanging up. It then replaces nothing that began later.
     pub sent: Option<LocalTime>,
-    /// When its client gave it, if that is a while ago. Its orders undo no halt that has come since. Without
-    /// [`sent`](Self::sent) it is a repeat, which replaces nothing that has been written since, unless it has a stop.
+    /// When its client first gave it, if it is a repeat. Its orders undo no halt that has come since, and unless it has a
+    /// stop it replaces nothing that has been written since.
     pub given: Option<LocalTime>,
     /// If it is [dated](Self::sent), it takes effect after the writes of this stream that were handed in before it.
     pub stream: Option<u64>,

@@ -81,9 +81,7 @@ impl<T: DeserializeOwned> FreshBody<T> {
             })
         };
         let mut waited = fresh_wait()?;
-        if terms.sent.is_none() {
-            terms.given = terms.given.map(|it| it.earlier_by(age(waited)));
-        }
+        terms.given = terms.given.map(|it| it.earlier_by(age(waited)));
         terms.is_in_lockstep = connection.note_change(waited);
         if service.is_overloaded(bytes.len(), waited) {
             let detail = "more changes are coming than this copy can take; nothing has changed";

@@ -36,14 +36,13 @@ pub struct KeyHeader(
 );
 
 pub fn read(headers: &HeaderMap) -> Result<Terms, Problem> {
-    let sent = moment_in(headers, SENT_HEADER, Duration::from_micros)?;
     let age =
         number_in(headers, AGE_HEADER)?.map(|it| Duration::from_millis(it).min(FURTHEST_DEADLINE));
     Ok(Terms {
         key: only(headers, KEY_HEADER, parse_key)?,
         deadline: moment_in(headers, DEADLINE_HEADER, Duration::from_millis)?,
-        sent,
-        given: sent.or(age.map(|age| baton_os::clock::moment().earlier_by(age))),
+        sent: moment_in(headers, SENT_HEADER, Duration::from_micros)?,
+        given: age.map(|age| baton_os::clock::moment().earlier_by(age)),
         place: only(headers, STREAM_HEADER, str::parse)?,
         ..Terms::default()
     })

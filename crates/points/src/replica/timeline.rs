@@ -1,5 +1,5 @@
 //! How the log has stood here in the last seconds. A write that was given a while ago is dated by that, so that it
-//! grows no younger by waiting, or by being repeated.
+//! grows no younger by being repeated.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,8 +34,13 @@ impl Timeline {
         }
     }
 
-    /// There is none from before this copy had caught up.
-    pub fn at(&self, time: LocalTime) -> Option<Then> {
+    /// There is none from before this copy had caught up, while another copy may have one. After that, anything counts as later.
+    pub fn at(&self, now: LocalTime, time: LocalTime) -> Option<Then> {
+        let beginning = Then { time: LogTime::default(), version: Version::INITIAL };
+        self.remembered_at(time).or((now - time > REMEMBERED / 2).then_some(beginning))
+    }
+
+    fn remembered_at(&self, time: LocalTime) -> Option<Then> {
         let later = self.0.partition_point(|&(at, _)| at <= time);
         let (_, before) = *self.0.get(later.checked_sub(1)?)?;
         // What had just been saved reaches some copies only with their next tick.

@@ -137,9 +137,10 @@ impl Writes {
         let kept = may_be_stops.then(|| write.clone());
         let Write { values, key, conditions, deadline, sent, given, stream, is_awaited, note } =
             write;
-        let then = given.map(|it| self.timeline.at(it).ok_or(Error::CatchingUp)).transpose()?;
-        let is_repeat =
-            then.is_some() && sent.is_none() && halts::stops_among(cx, &values).is_empty();
+        let then = given
+            .map(|it| self.timeline.at(cx.now.local, it).ok_or(Error::CatchingUp))
+            .transpose()?;
+        let is_repeat = then.is_some() && halts::stops_among(cx, &values).is_empty();
         let values = with_marks(cx, values);
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
         conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;

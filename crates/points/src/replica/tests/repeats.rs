@@ -50,5 +50,7 @@ fn a_copy_that_has_started_since_the_first_try_leaves_the_repeat_to_another() {
     trio.restart(B);
     trio.run(5_000);
     trio.save(B, 1.0);
-    assert_eq!(trio.begin(B, write), Err(Error::CatchingUp));
+    assert_eq!(trio.begin(B, write.clone()), Err(Error::CatchingUp));
+    trio.run(6_000);
+    assert_eq!(trio.write(B, write), Err(Error::Condition(POINT)), "it is not put off for ever");
 }
