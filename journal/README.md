@@ -108,7 +108,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [History that lasts](decisions/history-that-lasts.md): a new history fetches the past before it counts, and records by most clocks. *Current.*
 - [Records are made once, and fetched](decisions/records-are-made-once-and-fetched.md): a record is rendered as its entry is applied. *Current.*
 - [History is mended point by point](decisions/history-is-mended-by-point.md)
-- [A client's writes keep their order](decisions/a-clients-writes-keep-their-order.md): one OPC UA connection numbers its writes, and the copy takes them in turn. *Current.*
+- [A client's writes keep their order](decisions/a-clients-writes-keep-their-order.md): one OPC UA connection numbers its writes, and the copy takes them in turn. *Current, but for its third and fourth rules.*
+- [A write is dated once](decisions/a-write-is-dated-once.md): it takes its date first and then waits at the leader, and a repeat gives its age. *Current.*
 - [Whatever goes round the log is an override](decisions/whatever-goes-round-the-log-is-an-override.md): one id and one position in place of pins, witnesses and merges. *Current.*
 - [A stop has one identity](decisions/a-stop-has-one-identity.md): its key ties its override to its entry, and no count keeps it from the holder. *Current.*
 - [A survivor's table](decisions/a-survivors-table.md): how the log and the points carry overrides, and what was tried first. *Current.*

@@ -297,6 +297,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### Saved data is lost
 
+- [A TLS goodbye makes an old write new](a-tls-goodbye-makes-an-old-write-new.md)
+- [A gathered write outlives its client](a-gathered-write-outlives-its-client.md)
 - [A candidate gives up a sound disk](a-candidate-gives-up-a-sound-disk.md)
 - [The previous release's gateway ran on a disk that this one had written](an-earlier-gateway-ran-on-a-later-disk.md)
 - [Four things that the switch to the log had lost about disks](what-the-log-had-lost-about-disks.md)
@@ -331,6 +333,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### Machinery moves when it should not
 
+- [A repeated start passes a later stop](a-repeated-start-passes-a-later-stop.md)
 - [What a second reader found in the ordered log, and how a survivor's write got its version back](breaking-the-ordered-log.md)
 - [What the tests of the old write path found in the new one](tests-of-the-old-write-path.md)
 - [A waiting start outlives its deadline](a-waiting-start-outlives-its-deadline.md)
@@ -352,6 +355,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### An answer is wrong
 
+- [Units make recipes too large to travel whole](units-make-recipes-too-large-to-travel-whole.md)
+- [A saved write is called refused for ever](a-saved-write-is-called-refused-for-ever.md)
 - [A copy says `serving` before it shows what it has fetched](a-copy-says-serving-before-its-disk-has-caught-up.md)
 - [A slow watcher or broker got old values as good and fresh](a-slow-reader-gets-old-values.md)
 - [A reading that had been seconds on its way read `good`](a-delayed-reading-read-good.md)
@@ -697,12 +702,16 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### Saved data is lost
 
+- [Two restores at once lose one](two-restores-at-once-lose-one.md)
+- [An amount that is saved beside a start is lost](an-amount-saved-beside-a-start-is-lost.md)
 - [A renamed unit hid its batches' records](a-renamed-unit-hides-its-batch-records.md)
 - [A batch that was damaged at every copy went missing in silence](a-damaged-batch-went-missing-in-silence.md)
 - [A reseed gave up a lot number](a-reseed-gave-up-a-lot-number.md)
 
 ### Machinery moves when it should not
 
+- [An amount beside a cleared start is ignored](an-amount-beside-a-cleared-start-is-ignored.md)
+- [A retried start drops the written amount](a-retried-start-drops-the-written-amount.md)
 - [A tare is taken before the last valve has shut](a-tare-is-taken-before-the-last-valve-has-shut.md)
 - [A batch completes without its pump's device](a-batch-completes-without-its-pumps-device.md)
 - [A batch takes the next batch's amount](a-batch-takes-the-next-batchs-amount.md)
@@ -829,6 +838,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### An answer is wrong
 
+- [A start's repeat is refused](a-starts-repeat-is-refused.md)
 - [A batch starts without its refused amount](a-batch-starts-without-its-refused-amount.md)
 - [A batch's record hides a force](a-batchs-record-hides-a-force.md)
 - [A renamed parameter swapped a batch's amount](a-rollback-swaps-a-batchs-amount.md)
@@ -1149,6 +1159,12 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### Machinery moves when it should not
 
+- [A refused answer gives the last one again](a-refused-answer-gives-the-last-one-again.md)
+- [A start goes on without its renamed amount](a-start-goes-on-without-its-renamed-amount.md)
+- [A start with a lot passes its amount](a-start-with-a-lot-passes-its-amount.md)
+- [A retried halt undoes the next write](a-retried-halt-undoes-the-next-write.md)
+- [A row of OPC UA stops leaves pumps running](a-row-of-opc-ua-stops-leaves-pumps-running.md)
+- [A healthy line drops OPC UA stops](a-healthy-line-drops-opc-ua-stops.md)
 - [An OPC UA stop passed its start](an-opc-ua-stop-passes-its-start.md)
 - [A row of OPC UA writes cost its stop](a-row-of-opc-ua-writes-costs-its-stop.md)
 - [An OPC UA stop before a hang-up was dropped](a-stop-before-a-hang-up-is-dropped.md)
@@ -1157,6 +1173,9 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### An answer is wrong
 
+- [A large subscription goes bad](a-large-subscription-goes-bad.md)
+- [A heartbeat keeps a batch from starting](a-heartbeat-keeps-a-batch-from-starting.md)
+- [A row of OPC UA setpoints times out](a-row-of-opc-ua-setpoints-times-out.md)
 - [A copy with stale values had the best `ServiceLevel`, and no alarm](a-useless-copy-has-the-best-service-level.md)
 - [`ServiceLevel` led clients away from a survivor](the-service-level-leads-away-from-a-survivor.md)
 - [An adapter says that all is well while its clients get nothing](adapters-that-failed-in-silence.md)
@@ -1233,6 +1252,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 
 ### An answer is wrong
 
+- [Clients read English for what a request did](clients-read-english-for-what-a-request-did.md)
 - [`baton up` overwrites a change of the manifest](up-overwrites-a-change-of-the-manifest.md)
 - [A watcher that changes copies keeps an old value as good](a-watcher-keeps-an-old-value.md)
 - [A stale copy said that no alarm stands](a-stale-copy-says-no-alarms.md)
