@@ -479,6 +479,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A write-only heartbeat leaves a dose open](a-write-only-heartbeat-leaves-a-dose-open.md)
 - [A cable flap reopens a shut valve](a-cable-flap-reopens-a-shut-valve.md)
 - [A contained gateway is never killed](a-contained-gateway-is-never-killed.md)
+- [An example cannot lose its partner](an-example-cannot-lose-its-partner.md)
 
 ## Doses
 

@@ -40,6 +40,14 @@ fn a_pairs_device_has_a_timeout_that_costs_no_cycle_unless_its_file_gives_one() 
 }
 
 #[test]
+fn a_gateway_that_is_without_its_partner_names_no_turn() {
+    let turn = |edits| edited(edits).unwrap().gateways[0].devices[0].turn;
+    let with_a_turn = ("heartbeat", "turn = 9\nheartbeat");
+    let (paired, unpaired) = ([with_a_turn], [with_a_turn, UNPAIRED]);
+    assert_eq!([turn(&paired[..]), turn(&unpaired[..])], [Some(9), None]);
+}
+
+#[test]
 fn a_pair_that_cannot_be_safe_is_refused_by_the_name_of_its_setting() {
     let devices = &SOUND[SOUND.find("[[modbus]]").unwrap()..];
     for (edits, words) in [
@@ -51,7 +59,6 @@ fn a_pair_that_cannot_be_safe_is_refused_by_the_name_of_its_setting() {
         (&[("heartbeat", "turn = 95\nheartbeat")], "`turn` takes 6 registers"),
         (&[("heartbeat", "turn = 65531\nheartbeat")], "`turn` takes 6 registers"),
         (&[("heartbeat", "turn = 0\nheartbeat")], "address 0 would be written twice"),
-        (&[UNPAIRED, ("heartbeat", "turn = 9\nheartbeat")], "`turn`, which only a pair"),
         (&[UNPAIRED, ("'10.0.1.9'", "['10.0.1.9', '10.0.2.9']")], "a second `address`"),
         (&[("'rack'", "'g1b'\nsimulate = true")], "cannot have a node's name"),
     ] {

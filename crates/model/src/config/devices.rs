@@ -41,6 +41,10 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
             return Err(Mistake::at(&table.name, problem, remedy));
         }
         paired_devices::check(table, &device, gateway, line)?;
+        if line.partner(gateway).is_none() {
+            // Only a pair takes turns. The keys may stay while a gateway is without its partner.
+            (device.turn, device.lap) = (None, 0);
+        }
         check_poll(table, &device, gateway, line)?;
         check_neighbours(table, &device, gateway, line)?;
         line.gateways[gateway.index()].devices.push(device);
@@ -155,8 +159,7 @@ impl Taken {
             manners: manners(table)?,
             heartbeat: table.heartbeat,
             watchdog: table.watchdog_ms.map(millis),
-            // A generated line may lose a partner with no other edit.
-            turn: table.turn.filter(|_| line.partner(gateway).is_some() || !table.simulate),
+            turn: table.turn,
             lap: table.lap,
             reads_at_once: table.reads_at_once.map_or(1, |it| it.get().into()),
             has_one_connection: table.one_connection,

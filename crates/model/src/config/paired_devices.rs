@@ -41,18 +41,12 @@ pub fn check(
     if is_paired && device.is_written() && device.turn.is_none() {
         check_that_no_write_is_held(name, device)?;
     }
-    let only_for_pairs = [
-        ("a second `address`", device.second_address.is_some()),
-        ("`turn`", device.turn.is_some()),
-    ];
-    for (key, is_given) in only_for_pairs {
-        require!(
-            is_paired || !is_given,
-            name,
-            "{name} has {key}, which only a pair of gateways uses",
-            "remove it, or give {behind} a partner"
-        );
-    }
+    require!(
+        is_paired || device.second_address.is_none(),
+        name,
+        "{name} has a second `address`, which only a pair of gateways uses",
+        "remove it, or give {behind} a partner"
+    );
     Ok(())
 }
 
