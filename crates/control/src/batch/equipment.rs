@@ -57,6 +57,13 @@ impl Item {
         let names = vessels::names(line, config);
         let position =
             |unit: &str| names.iter().position(|&it| it == unit).unwrap_or(vessels::HOME);
+        let steps = config.phases.iter().filter(|phase| phase.on.is_empty());
+        let steps = Vec::from_iter(steps.map(|phase| (phase, line.moved_by(config, phase))));
+        // A step may move an actuator of a tank with no phases, and not take that tank.
+        let comes_with = |id: ActuatorId, tank: &str| {
+            let mut movers = steps.iter().filter(|(_, moved)| moved.contains(&id));
+            movers.all(|(it, _)| it.unit == tank || it.needs.iter().any(|needed| needed == tank))
+        };
         for unit in line.train(config) {
             for id in unit.equipment() {
                 if all.iter().any(|item| item.id == id) {
@@ -70,7 +77,7 @@ impl Item {
                     vessels: if is_shared {
                         [vessels::HOME; 2]
                     } else {
-                        let declarer = line.vessel_of(&name);
+                        let declarer = line.vessel_of(&name).filter(|it| comes_with(id, it));
                         [declarer.unwrap_or(&unit.name), &unit.name].map(position)
                     },
                     is_the_units: unit.owns.contains(&id),
@@ -161,15 +168,16 @@ impl BatchBlock {
     /// What this unit says of the item at this position, as far as the step has gone.
     pub fn claim(&self, scan: &Scan<'_>, position: usize) -> Claim {
         let item @ &Item { id, .. } = &self.equipment[position];
-        if !self.has_vessels_for(scan, item) {
+        let owns = |phase: &PhaseBlock| phase.equipment.owns.contains(&id);
+        let is_at_work = |phase: &PhaseBlock| owns(phase) && scan.get(phase.work) != Work::None;
+        // A hold, a stop or an abort cannot wait for a tank.
+        if !self.has_vessels_for(scan, item) && !self.called_phases().any(is_at_work) {
             return Claim::default();
         }
         let state = scan.get(self.state);
         let is_to_run = matches!(state, Running | Restarting);
         let has_taken_an_order = scan.get(self.ordered_at) != scan.before.get(self.ordered_at);
-        let owns = |phase: &PhaseBlock| phase.equipment.owns.contains(&id);
         let has_begun = |phase: &PhaseBlock| owns(phase) && phase.has_begun(&scan.next.state);
-        let is_at_work = |phase: &PhaseBlock| owns(phase) && scan.get(phase.work) != Work::None;
         let by_hand =
             self.phase_by_hand(scan).filter(|&at| self.interfaces[at].moves.contains(&id));
         Claim {
@@ -178,7 +186,7 @@ impl BatchBlock {
             is_ordered: has_taken_an_order && !(is_to_run && self.is_a_batchs(scan, item)),
             will_go_on: state.is_active()
                 && self.is_a_batchs(scan, item)
-                && !scan.get(item.is_withheld)
+                && !self.is_withheld(scan, item)
                 || self.steps().any(has_begun),
             is_lent: self.called_phases().any(is_at_work)
                 || by_hand.is_some_and(|at| scan.get(self.phases[at].work) != Work::None)
@@ -198,6 +206,15 @@ impl BatchBlock {
         item.is_the_units && self.has_vessels_for(scan, item) || scan.get(item.is_left_to_batch)
     }
 
+    /// A phase by hand has the use of it only for as long as it runs.
+    fn is_withheld(&self, scan: &Scan<'_>, item: &Item) -> bool {
+        let borrows_it = |at: usize| {
+            self.phases[at].has_begun(&scan.next.state)
+                && self.interfaces[at].moves.contains(&item.id)
+        };
+        scan.get(item.is_withheld) && !self.phase_by_hand(scan).is_some_and(borrows_it)
+    }
+
     /// Whether the batch has the vessel of each of these that it can own.
     pub(super) fn has_vessels_of(&self, scan: &Scan<'_>, actuators: &Actuators) -> bool {
         let mut items = actuators.iter().filter_map(|&id| self.item(id));
@@ -207,7 +224,7 @@ impl BatchBlock {
     /// Whether the batch or one of its steps has an actuator.
     pub(super) fn is_in_use(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {
         self.item(id)
-            .is_some_and(|item| self.is_a_batchs(scan, item) && !scan.get(item.is_withheld))
+            .is_some_and(|item| self.is_a_batchs(scan, item) && !self.is_withheld(scan, item))
             || self.is_a_steps(scan, id)
     }
 
@@ -220,7 +237,7 @@ impl BatchBlock {
             && self.outbox.saved(&scan.next.state) >= scan.get(self.runs_from);
         let is_kept = is_running
             && (self.is_a_batchs(scan, item) || item.is_handed_on(scan))
-            && !scan.get(item.is_withheld)
+            && !self.is_withheld(scan, item)
             && !self.is_moved_by_a_paused_step(scan, item.id);
         let mut work = if is_kept { Work::Full } else { Work::None };
         for phase in &self.phases {
@@ -315,7 +332,14 @@ impl BatchBlock {
             moves.contains(id) && self.item(*id).is_some_and(|item| scan.get(item.is_withheld))
         };
         for request in &self.requests {
-            if request.moves.iter().any(|id| is_taken(scan, id)) {
+            // It may also move what goes on, for this batch or another.
+            let is_free = |&id: &ActuatorId| match self.item(id) {
+                Some(item) if self.is_a_batchs(scan, item) => scan.get(item.is_withheld),
+                _ => request.is_assigned,
+            };
+            if request.moves.iter().any(|id| is_taken(scan, id))
+                && request.moves.iter().all(is_free)
+            {
                 request.put_back(scan);
             }
         }

@@ -30,7 +30,8 @@ pub struct Loan {
     /// Whether a hold's phase can change it.
     is_borrowed: bool,
     is_a_batchs_motor: bool,
-    rest: f64,
+    /// There is none if nothing would keep what it moves still while it was put back.
+    rest: Option<f64>,
     is_lent: Cell<bool>,
     found: Cell<f64>,
 }
@@ -61,6 +62,9 @@ impl Loan {
                 let name = line.catalog.name(point).to_string();
                 let (slot, _named) = (layout.slot(point), layout.name(Scope::Item(&name)));
                 let (is_lent, found) = (layout.cell(), layout.cell());
+                let any_holds =
+                    request.moves.iter().any(|id| line.actuators[id.index()].safe.is_none());
+                let rest = (!any_holds || kind == Some(Kind::Command)).then_some(rest);
                 all.push(Self {
                     name,
                     point,
@@ -83,6 +87,10 @@ impl Loan {
         self.name.len() + 2 * size_of::<f64>()
     }
 
+    fn at_rest(&self) -> Option<(String, f64)> {
+        Some((self.name.clone(), self.rest?))
+    }
+
     fn set_by_hand(&self, scan: &Scan<'_>) -> Option<f64> {
         let (value, stop) = (scan.setting(self.slot), Command::Stop.value());
         if self.kind == Some(Kind::Command) && is_stopped_by_force(scan, self.point) {
@@ -101,6 +109,12 @@ impl Loan {
 impl BatchBlock {
     /// Call this as a batch ceases to run.
     pub(super) fn lend(&self, scan: &mut Scan<'_>, is_a_hold: bool) {
+        // The loans have the batch's values, and not those of a phase by hand.
+        if let Some(position) = self.phase_by_hand(scan) {
+            for point in &self.phases[position].plain_points {
+                point.keep_for_the_resume(scan);
+            }
+        }
         self.lend_some(scan, |loan, value| {
             let is_running = loan.is_a_batchs_motor && value != Command::Stop.value();
             (loan.is_borrowed || is_running) && (is_a_hold || loan.kind == Some(Kind::Mode))
@@ -113,7 +127,7 @@ impl BatchBlock {
         // The rest are in a vessel that the batch is about to take.
         let rest =
             self.loans.iter().filter(|it| !it.moves.is_disjoint(moves) && !scan.get(it.is_lent));
-        self.enter_loans(scan, rest.map(|loan| (loan.name.clone(), loan.rest)).collect());
+        self.enter_loans(scan, rest.filter_map(Loan::at_rest).collect());
     }
 
     fn lend_some(&self, scan: &mut Scan<'_>, is_chosen: impl Fn(&Loan, f64) -> bool) {
@@ -132,8 +146,8 @@ impl BatchBlock {
 
     /// A step that can move these is cut short, and what it has asked ends with it.
     pub(super) fn rest_loans(&self, scan: &mut Scan<'_>, moves: &Actuators) {
-        let loans = self.loans.iter().filter(|loan| !loan.moves.is_disjoint(moves));
-        self.enter_loans(scan, loans.map(|loan| (loan.name.clone(), loan.rest)).collect());
+        let loans = self.loans.iter().filter(|loan| loan.moves.is_subset(moves));
+        self.enter_loans(scan, loans.filter_map(Loan::at_rest).collect());
     }
 
     fn enter_loans(&self, scan: &mut Scan<'_>, values: Values) {
@@ -185,6 +199,7 @@ impl BatchBlock {
     /// Call this just before the batch is resumed, or has ended. Its steps give their own orders again after a resume.
     pub(super) fn return_loans(&self, scan: &mut Scan<'_>) {
         let has_ended = scan.get(self.ending) != BatchState::Idle;
+        let goes_on_by_hand = self.phase_by_hand(scan).is_some();
         for loan in &self.loans {
             let found = scan.get(loan.found);
             let has_worked_on_it = |phase: &PhaseBlock| {
@@ -196,6 +211,8 @@ impl BatchBlock {
                 // The next batch puts all else back itself.
                 kind if has_ended && kind != Some(Kind::Mode) => {}
                 Some(Kind::Command | Kind::Mode) => scan.ask(loan.slot, found),
+                // It is as the phase by hand has it.
+                _ if goes_on_by_hand && !loan.is_borrowed => {}
                 _ => scan.reply(loan.slot, found),
             }
         }

@@ -52,6 +52,14 @@ impl PlainPoint {
         }
     }
 
+    /// The value that it has is given again, whatever a hold's phase makes of it.
+    pub fn keep_for_the_resume(&self, scan: &mut Scan<'_>) {
+        if !scan.get(self.is_waiting) {
+            scan.set(self.is_waiting, true);
+            scan.set(self.value, scan.setting(self.slot));
+        }
+    }
+
     pub fn note_setting_by_hand(&self, scan: &mut Scan<'_>) {
         if !scan.is_start && scan.issued(self.slot).is_some() {
             self.forget(scan);

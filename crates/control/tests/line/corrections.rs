@@ -1,5 +1,7 @@
 //! A held batch is put right: what each correction does, what is refused, and what a fault leaves of it.
 
+use std::sync::Arc;
+
 use baton_control::batch::{Correction, Entry, Wanted};
 use baton_model::BatchState::{self, *};
 use baton_model::Line;
@@ -50,8 +52,8 @@ const FAULTS: [fn(&mut Rig); 3] = [
     |rig| {
         rig.restart();
         rig.run(2.0);
-        for motor in ["K-PUMP.TRIP", "K-STIRRER.TRIP"] {
-            rig.set(motor, 0.0);
+        for motor in Vec::from_iter(rig.line.motors.iter().map(|it| it.name.clone())) {
+            rig.set(&format!("{motor}.TRIP"), 0.0);
         }
         rig.run(0.5);
     },
@@ -495,4 +497,186 @@ fn a_feed_that_a_waiting_step_only_times_stays_off_beside_a_phase_by_hand() {
     kettle.rig.order_the_run("K");
     kettle.run(4.0);
     assert_eq!((kettle.acid, kettle.pump), (20, 0));
+}
+
+/// AIM sets the jacket's setpoint, and LEAD gives that as an output. PACE sets RATE once, which the monomer follows, and
+/// so does the initiator while KICK has it on. Each lasts for its `Span`.
+const REACTOR: &str = r#"
+sensors = [{ name = "TEMP", span = [0, 150] }]
+points = [{ name = "RATE", span = [0, 100], initial = 70 }, { name = "SHARE", span = [0, 1], initial = 0 }]
+actuators = [{ name = "ACID", safe = 0 }, { name = "PUMP", safe = 0 }, { name = "STEAM", safe = 0 }, { name = "JACKET", safe = 0 },
+             { name = "MONOMER", safe = 0 }, { name = "INITIATOR", safe = 0 }]
+owns = ["STEAM", "JACKET", "MONOMER", "INITIATOR"]
+loops = [{ name = "TIC", pv = "TEMP", actuator = "STEAM", setpoint = 80, gain = 2, integral_s = 2 },
+         { name = "JIC", pv = "TEMP", actuator = "JACKET", setpoint = 0, mode = "cascade", setpoint_from = "LEAD.Sp", gain = 2, integral_s = 2 }]
+programs = [{ name = "FEED", file = "k.st" }, { name = "RATIO", file = "k.st" }]
+phases = [{ name = "AIM", file = "k.st", owns = [], clock = [] }, { name = "LEAD", file = "k.st", owns = [], clock = [] },
+          { name = "PACE", file = "k.st", owns = [], clock = [] }, { name = "KICK", file = "k.st", owns = [], clock = [] },
+          { name = "REST", file = "k.st", clock = [] }]
+[[unit.recipes]]
+name = "R"
+steps = [{ name = "PACE", with = { Target = 20, Span = "T#0s" } }, { name = "LEAD", with = { Target = 60, Span = "T#0s" } },
+         { name = "AIM", with = { Target = 30, Span = "T#2s" } }, { name = "KICK" }, { name = "REST" },
+         { name = "PACE2", phase = "PACE", with = { Target = 20, Span = "T#9s" } },
+         { name = "LEAD2", phase = "LEAD", with = { Target = 60, Span = "T#9s" } },
+         { name = "AIM2", phase = "AIM", with = { Target = 60, Span = "T#9s" } }]
+"#;
+
+const REACTORS_LOGIC: &str = r#"
+PROGRAM Feed VAR_EXTERNAL RATE, MONOMER : REAL; END_VAR MONOMER := RATE; END_PROGRAM
+PROGRAM Ratio VAR_EXTERNAL RATE, SHARE, INITIATOR : REAL; END_VAR INITIATOR := RATE * SHARE; END_PROGRAM
+PROGRAM Aim VAR_EXTERNAL Sp AT "TIC.SP" : REAL; END_VAR VAR_INPUT Target : REAL; Span : TIME; END_VAR VAR T : TON; END_VAR
+    IF State = Running THEN Sp := Target; T(TRUE, Span); Done := T.Q; END_IF;
+END_PROGRAM
+PROGRAM Lead VAR_INPUT Target : REAL; Span : TIME; END_VAR VAR_OUTPUT Sp : REAL; END_VAR VAR T : TON; END_VAR
+    IF State = Running THEN Sp := Target; T(TRUE, Span); Done := T.Q; END_IF;
+END_PROGRAM
+PROGRAM Pace VAR_EXTERNAL RATE : REAL; END_VAR VAR_INPUT Target : REAL; Span : TIME; END_VAR VAR T : TON; END_VAR
+    IF State = Starting THEN RATE := Target; END_IF;
+    IF State = Running THEN T(TRUE, Span); Done := T.Q; END_IF;
+END_PROGRAM
+PROGRAM Kick VAR_EXTERNAL SHARE : REAL; END_VAR VAR T : TON; END_VAR
+    IF State = Running THEN T(TRUE, T#3s); Done := T.Q; SHARE := SEL(Done, 0.5, 0.0); END_IF;
+END_PROGRAM
+PROGRAM Flush VAR_EXTERNAL RATE : REAL; END_VAR IF State = Running THEN RATE := 90.0; Done := TRUE; END_IF; END_PROGRAM
+PROGRAM Rest VAR T : TON; END_VAR IF State = Running THEN T(TRUE, T#60s); Done := T.Q; END_IF; END_PROGRAM"#;
+
+/// The line up to its unit's tables, with made-up readings.
+fn head() -> String {
+    LINE.split("points =").next().unwrap().replace(".4\" }", ".4\", simulate = true }")
+}
+
+/// It has 40 °C, and is held in this step.
+fn reactor(tables: &str, step: &str) -> Kettle {
+    let text = head() + tables;
+    let mut kettle = Kettle::of(&text, REACTORS_LOGIC, step);
+    kettle.rig.force("K-TEMP", 40.0);
+    kettle
+}
+
+impl Kettle {
+    /// And lets two seconds pass.
+    fn run_by_hand(&mut self, phase: &str, target: f64, span_s: f64) {
+        let inputs = vec![("Target".into(), target), ("Span".into(), span_s)];
+        self.take(Correction::Run { phase: phase.into(), inputs });
+        self.rig.order_the_run("K");
+        self.run(2.0);
+    }
+}
+
+#[test]
+fn what_is_withheld_works_for_a_phase_by_hand_and_is_withheld_again_after_it() {
+    for fault in FAULTS {
+        let mut kettle = reactor(REACTOR, "AIM");
+        kettle.take(skip("AIM"));
+        kettle.run_by_hand("AIM", 50.0, 3.0);
+        assert!(kettle.rig.output("K-STEAM") > 0.0);
+        kettle.run(3.0);
+        fault(&mut kettle.rig);
+        kettle.resume(5.0);
+        assert_eq!((kettle.step("REST"), kettle.rig.output("K-STEAM")), (Running, 0.0));
+    }
+}
+
+#[test]
+fn a_phase_by_hand_gives_back_the_output_that_a_step_has_left() {
+    for fault in FAULTS {
+        let mut kettle = reactor(REACTOR, "REST");
+        kettle.run_by_hand("LEAD", 55.0, 0.5);
+        kettle.run_by_hand("LEAD", 50.0, 0.5);
+        fault(&mut kettle.rig);
+        kettle.resume(2.0);
+        assert_eq!((kettle.state(), kettle.rig.get("K-JIC.WSP")), (Running, 60.0));
+    }
+}
+
+#[test]
+fn a_phase_by_hand_that_is_held_halfway_goes_on_at_its_own_rate() {
+    let flush = "phases = [{ name = 'FLUSH', file = 'k.st', on = ['hold'], owns = ['MONOMER', 'INITIATOR'], clock = [] },";
+    for tables in [REACTOR, &REACTOR.replace("phases = [", flush)] {
+        for fault in FAULTS {
+            let mut kettle = reactor(tables, "REST");
+            kettle.run_by_hand("PACE", 10.0, 6.0);
+            kettle.hold();
+            fault(&mut kettle.rig);
+            kettle.resume(0.0);
+            for _ in 0..20 {
+                kettle.run(0.1);
+                assert!(kettle.rig.output("K-MONOMER") <= 10.0);
+            }
+            assert_eq!(kettle.rig.output("K-MONOMER"), 10.0);
+            kettle.run(6.0);
+            kettle.resume(2.0);
+            assert_eq!(kettle.rig.output("K-MONOMER"), 20.0);
+        }
+    }
+}
+
+#[test]
+fn a_skip_leaves_a_rate_that_also_moves_what_goes_on() {
+    for correction in [skip("KICK"), Correction::Repeat("KICK".into())] {
+        let mut kettle = reactor(REACTOR, "KICK");
+        kettle.take(correction);
+        kettle.resume(2.0);
+        assert_eq!(kettle.rig.output("K-MONOMER"), 20.0);
+    }
+}
+
+#[test]
+fn a_skip_leaves_the_setpoint_of_a_valve_that_cannot_be_withheld() {
+    let mut kettle =
+        reactor(&REACTOR.replace("\"STEAM\", safe = 0", "'STEAM', safe = 'hold'"), "AIM");
+    kettle.take(skip("AIM"));
+    kettle.resume(2.0);
+    assert_eq!((kettle.state(), kettle.rig.get("K-TIC.SP")), (Running, 30.0));
+}
+
+#[test]
+fn a_repeat_leaves_a_master_that_also_feeds_another_kettle() {
+    let tables = r#"
+        actuators = [{ name = "ACID", safe = 0 }, { name = "PUMP", safe = 0 }]
+        sensors = [{ name = "FT", span = [0, 100] }]
+        owns = ["ACID"]
+        loops = [{ name = "FIC", pv = "FT", actuator = "ACID", master = "H-PIC", setpoint = 0, gain = 1, integral_s = 2 }]
+        phases = [{ name = "FOLLOW", file = "k.st", owns = [], clock = [] }]
+        recipes = [{ name = "R", steps = [{ name = "FOLLOW" }] }]
+    "#;
+    let text = format!(
+        "{}{tables}[[unit]]\nname = 'L'\ngateways = ['g1']{tables}[[unit]]\nname = 'H'\ngateways = ['g1']
+        sensors = [{{ name = 'PT', span = [0, 10] }}]
+        loops = [{{ name = 'PIC', pv = 'PT', setpoint = 5, gain = 1, integral_s = 5, mode = 'manual' }}]",
+        head()
+    );
+    let phases = "PROGRAM Follow VAR_EXTERNAL Mode AT \"FIC.MODE\" : INT; END_VAR IF State = Running THEN Mode := 2; Done := FALSE; END_IF; END_PROGRAM";
+    let mut kettle = Kettle::of(&text, phases, "FOLLOW");
+    kettle.rig.set("L-R.START", 1.0);
+    kettle.run(2.0);
+    kettle.rig.set("H-PIC.MAN", 50.0);
+    kettle.run(1.0);
+    kettle.take(Correction::Repeat("FOLLOW".into()));
+    kettle.resume(3.0);
+    assert_eq!((kettle.step("FOLLOW"), kettle.rig.get("L-FIC.WSP")), (Running, 50.0));
+}
+
+#[test]
+fn a_stirrer_that_a_phase_by_hand_has_left_under_release_0_4_is_still_the_batchs() {
+    let mut kettle = Kettle::of(&LINE.replace("{ name = \"STIR\" }, ", ""), PHASES, "DRAIN");
+    kettle.take(Correction::Run { phase: "STIR".into(), inputs: Vec::new() });
+    kettle.rig.order_the_run("K");
+    kettle.run(2.0);
+    // That release recorded a step with its phase's shape, and the hold found the stirrer running.
+    let old_shape = kettle.rig.line.batch_units[0].phases[0].shape();
+    let book = Arc::make_mut(&mut kettle.rig.books).get_mut("batch/K").unwrap();
+    for line in Arc::make_mut(book) {
+        let mut entry = Entry::of(line).unwrap();
+        match &mut entry {
+            Entry::Step { phase, shape, .. } if phase == "STIR" => *shape = old_shape,
+            Entry::Kept { values } => *values = vec![("K-STIRRER.CMD".into(), 1.0)],
+            _ => continue,
+        }
+        line.body = postcard::to_stdvec(&entry).unwrap().into();
+    }
+    FAULTS[2](&mut kettle.rig);
+    kettle.resume(2.0);
+    assert_eq!((kettle.state(), kettle.rig.output("K-STIRRER")), (Running, 100.0));
 }

@@ -528,3 +528,17 @@ fn a_tank_with_no_phases_has_its_alarm_recorded_and_its_motor_stopped_at_its_rel
     assert_eq!(rig.output("P-MIXER"), 0.0);
     assert!(record_of(&rig, "C").iter().any(|(_, it)| matches!(it, Entry::Alarm { .. })));
 }
+
+#[test]
+fn a_phase_moves_the_valve_of_a_tank_with_no_phases_that_it_does_not_need() {
+    let tank = "[[unit]]\nname = 'P'\ngateways = ['g1']\nactuators = [{ name = 'FEED', safe = 0 }, { name = 'COLD', safe = 0 }]
+        [[unit]]\nname = 'C'\ngateways = ['g1']\nactuators = [{ name = 'FEED', safe = 0 }]
+        phases = [{ name = 'FILL', file = 'k.st', bind = { FEED = 'P-FEED' } }, { name = 'THIN', file = 'k.st', program = 'Fill', needs = ['P'] },
+                  { name = 'COOL', file = 'k.st', bind = { COLD = 'P-COLD' }, on = ['abort'] }]
+        recipes = [{ name = 'R', steps = [{ name = 'FILL', with = { Span = 'T#9s' } }, { name = 'THIN', with = { Span = 'T#2s' } }] }]";
+    let mut rig = Rig::of(try_parse(&[PLANT, tank].concat(), &[("k.st", PHASES)]).unwrap());
+    give(&mut rig, "C-R.START", 1.0, 1.5);
+    let feed = rig.output("P-FEED");
+    rig.set("C-BATCH.ABORT", 1.0);
+    assert_eq!((feed, seconds_on(&mut rig, "P-COLD", 3)), (100.0, 1.0));
+}

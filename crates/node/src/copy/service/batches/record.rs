@@ -470,10 +470,11 @@ fn add_to_row(batch: &mut Batch, name: &str, row: &RecordLine, entry: &Entry) ->
     if !matches!(entry, Entry::Report { .. } | Entry::Inputs { .. }) {
         batch.questions.retain(|it| it.step != step.name);
     }
-    // What it gave while it was at work says nothing of how it was left.
+    // What it gave while it was at work says nothing of how it was left. One that is held may be at work too.
     if let Entry::Phase { state, .. } = entry
         && *state != BatchState::Running
-        && ["running", "restarting"].contains(&&*step.state)
+        && (["running", "restarting"].contains(&&*step.state)
+            || step.state == "held" && !state.is_active())
     {
         step.outputs.clear();
     }
@@ -522,6 +523,21 @@ fn add_steps_to_come(batch: &mut Batch, plan: &Plan, unit: &str) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_step_that_may_have_fed_in_a_hold_does_not_end_with_the_holds_figure() {
+        let phase = |state, outputs| Entry::Phase { phase: "DOSE".into(), state, outputs };
+        let entries = [
+            Entry::Step { step: "DOSE".into(), phase: "DOSE".into(), shape: 0, inputs: vec![] },
+            phase(BatchState::Held, vec![("Kg".into(), 21.0)]),
+            phase(BatchState::Aborted, vec![]),
+        ];
+        let (mut batch, mut steps) = (Batch::default(), BTreeMap::new());
+        for entry in &entries {
+            add_to_step(&mut batch, ("K", &mut steps), None, &RecordLine::default(), entry);
+        }
+        assert_eq!((&*batch.steps[0].state, batch.steps[0].outputs.get("Kg")), ("aborted", None));
+    }
 
     #[test]
     fn each_run_of_a_holds_phase_keeps_its_own_row() {
