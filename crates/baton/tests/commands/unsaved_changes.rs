@@ -39,6 +39,8 @@ fn an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved_and_
     for command in ["acknowledge T-LOW", "shelve T-LOW --for 1h"] {
         assert!(plant.site.ok(command).contains("NOT SAVED"), "{command}");
     }
+    // No answer waits for its record, so a kill may take the last moment's. One that has been listed must stay.
+    plant.site.wait_for_row("records", &["T-LOW.SHELVE", "0 → 1"]);
     plant.kill(&["c"]);
     plant.restart(&["a", "b", "c"]);
     plant.site.wait_for_health("healthy");

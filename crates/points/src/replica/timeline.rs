@@ -22,6 +22,8 @@ pub(super) struct Then {
     pub time: LogTime,
     /// A write with a later version may have begun since.
     pub version: Version,
+    /// One with no later version than this surely had not. Those between are of the same tick.
+    pub surely: Version,
 }
 
 impl Timeline {
@@ -30,13 +32,14 @@ impl Timeline {
         while self.0.pop_front_if(|(at, _)| now - *at > REMEMBERED).is_some() {}
         if cx.log.status().is_serving {
             let version = Version::of(cx.log.state().mark().position);
-            self.0.push_back((now, Then { time: cx.log.time(cx.now), version }));
+            self.0.push_back((now, Then { time: cx.log.time(cx.now), version, surely: version }));
         }
     }
 
     /// There is none from before this copy had caught up, while another copy may have one. After that, anything counts as later.
     pub fn at(&self, now: LocalTime, time: LocalTime) -> Option<Then> {
-        let beginning = Then { time: LogTime::default(), version: Version::INITIAL };
+        let beginning =
+            Then { time: LogTime::default(), version: Version::INITIAL, surely: Version::INITIAL };
         self.remembered_at(time).or((now - time > REMEMBERED / 2).then_some(beginning))
     }
 

@@ -130,6 +130,7 @@ impl Writes {
     ) -> Result<Ticket, Error> {
         if cx.is_surviving() {
             spent::check_at_survivor(cx, &write)?;
+            self.check_age_at_survivor(cx, &write)?;
             return survivor.write(cx, write, heard);
         }
         let may_be_stops =
@@ -152,11 +153,13 @@ impl Writes {
         if let Some(then) = then
             && is_repeat
         {
-            for &point in values.keys() {
+            for (&point, &value) in &values {
+                // A stop of the same tick may have come before the first try or after it, and so must stand.
+                let lifts_a_stop = cx.halts.halts(point, value, cx.cell(point).value);
+                let seen = if lifts_a_stop { then.surely } else { then.version };
                 // That fails if the point has been written since. It is for the log to say so, as the first try may be in it.
                 let register = register_of(cx, point)?;
-                conditions
-                    .push((register, cx.log.state().as_read(register).version.min(then.version)));
+                conditions.push((register, cx.log.state().as_read(register).version.min(seen)));
             }
         }
         let given = then.map_or_else(|| cx.log.time(cx.now), |it| it.time);
@@ -180,6 +183,18 @@ impl Writes {
         self.keys.extend(key.map(|it| (ticket, it)));
         self.keyed.extend(kept.map(|it| (ticket, it)));
         Ok(ticket)
+    }
+
+    /// A survivor's writes have no entries, by which the log could judge a repeat. But it has taken them all itself.
+    fn check_age_at_survivor(&self, cx: &Context, write: &Write) -> Result<(), Error> {
+        let Some(given) = write.given else { return Ok(()) };
+        if !halts::stops_among(cx, &write.values).is_empty() {
+            return Ok(());
+        }
+        match write.values.iter().find(|it| self.dated.is_overtaken(given, &[it.0])) {
+            Some(&(point, _)) => Err(Error::Condition(point)),
+            None => Ok(()),
+        }
     }
 
     pub fn confirm(&mut self, cx: &mut Context, points: &[PointId]) -> Result<Ticket, Error> {

@@ -54,3 +54,37 @@ fn a_copy_that_has_started_since_the_first_try_leaves_the_repeat_to_another() {
     trio.run(6_000);
     assert_eq!(trio.write(B, write), Err(Error::Condition(POINT)), "it is not put off for ever");
 }
+
+#[test]
+fn a_repeat_at_a_survivor_replaces_nothing_that_it_has_taken_since_the_first_try() {
+    for is_replaced in [false, true] {
+        let mut trio = Trio::serving();
+        trio.survive(C);
+        trio.write(C, vec![(POINT, 1.0)]).unwrap();
+        let write = Write { given: Some(trio.now.local), ..keyed(2.0) };
+        trio.run(300);
+        trio.write(C, vec![(if is_replaced { POINT } else { OTHER }, 3.0)]).unwrap();
+        let refusal = is_replaced.then_some(Error::Condition(POINT));
+        for _ in 0..2 {
+            assert_eq!(trio.write(C, write.clone()).err(), refusal);
+            trio.run(300);
+        }
+        assert_eq!(trio.read(C, POINT).unsaved, Some(if is_replaced { 3.0 } else { 2.0 }));
+    }
+}
+
+#[test]
+fn a_repeat_lifts_no_stop_that_has_followed_its_first_try_however_closely() {
+    for phase in (0..100).step_by(10) {
+        let mut trio = with_unit(
+            "points = [{ name = 'H', span = [0, 100] }]\nactuators = [{ name = 'V', safe = 0, follows = 'H' }]",
+        );
+        let hand = trio.line.catalog.find("U-H").unwrap();
+        trio.run(300 + phase);
+        let given = Some(trio.now.local);
+        trio.write(A, vec![(hand, 0.0)]).unwrap();
+        trio.run(500);
+        let answer = trio.write(A, Write { given, ..vec![(hand, 80.0)].into() });
+        assert_eq!(answer.err(), Some(Error::Condition(hand)), "{phase}");
+    }
+}
