@@ -6,6 +6,7 @@
 
 **Fix.** A program skips its scans between the two. The restore saves the retained values as *half of a backup*, writes the points, and saves the values again with the position of that write. Control scans only once it has reached that position.
 Outputs hold meanwhile, as when a device misses an answer. If the rest does not come in two seconds, the program stops until it is reset, and so it does after a blackout in between.
+The programs go in turns, and a point that was found the same is read again once they wait: see [the stop that was lifted](a-restore-lifts-a-stop-unsaid.md) and [the programs that stopped](a-restore-stops-many-programs.md).
 A restore that would leave out one of the program's points is half a restore for good, and is refused. The points that move machinery go in the first write, so a restore of over 5,000 points does not split them.
 
 **Options.**

@@ -76,6 +76,9 @@ struct Restored<'a> {
     formulas: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     retained: Vec<String>,
+    /// Those of them that are found stopped afterwards.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    stopped: Vec<String>,
     /// The ended batches that the backup has, and the line lacks.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     lacking_batches: Vec<String>,
@@ -134,7 +137,8 @@ async fn give<'a>(
     catalog: &Catalog,
 ) -> Result<Restored<'a>> {
     let names = choose(args, backup, catalog)?;
-    let Readings { state, points: present, .. } = backup::read(copy, &names).await?;
+    let present = backup::read(copy, &names).await?;
+    let state = present.state;
     await_allowance(copy).await?;
     if !args.only_checks {
         crate::points::warn_unless_serving(state);
@@ -144,27 +148,25 @@ async fn give<'a>(
     if state == State::Survivor {
         allow_for_a_survivor(args, !programs.is_empty(), &mut formulas)?;
     }
-    let change = |point: &'a str| {
-        let to = backup.points[point];
-        Change { point, from: present.get(point).and_then(|it| replaced_by(to, it, state)), to }
-    };
-    let (same, differing): (Vec<_>, Vec<_>) =
-        names.into_iter().map(change).partition(|it| it.from == Some(it.to));
+    let (same, differing) = compare(backup, &names, &present);
     let running = motors_not_stopped(copy, &only(Usage::Trip, catalog, &differing)).await?;
     let effects = effects(catalog);
-    let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
+    let (mut changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
         args.with_modes
             || !would_move_machinery(args, &effects, change)
                 && !would_stop_a_motor(args, &running, change)
     });
-    let used = retained::points_of(copy, &programs).await?;
-    if let Some(Change { point, .. }) = left_out.iter().find(|it| used.contains_key(it.point)) {
-        bail!(
-            "{} would run on the backup's retained values and on today's {point}; nothing was \
-             changed: add --with-modes, or first give that point the backup's value",
-            used[*point]
-        );
+    let programs = retained::with_points(copy, programs).await?;
+    for Change { point, .. } in &left_out {
+        if let Some(program) = programs.iter().find(|it| it.uses(point)) {
+            bail!(
+                "{} would run on the backup's retained values and on today's {point}; nothing was \
+                 changed: add --with-modes, or first give that point the backup's value",
+                program.name()
+            );
+        }
     }
+    let retained = Vec::from_iter(programs.iter().map(|it| it.name().to_owned()));
     if args.only_checks {
         return Ok(Restored::default());
     }
@@ -172,27 +174,15 @@ async fn give<'a>(
         warn_of_outputs_that_stay(copy, backup, &only(Usage::Mode, catalog, &same)).await?;
     }
     let lacking_batches = batches::lacking(line, backup).await;
-    let mut saved = false;
+    let (mut saved, mut stopped) = (false, Vec::new());
     if !args.dry_run {
-        // Until it waits, a program may yet change a point that was found to be the same.
-        let mut values = only(Usage::Setting, catalog, &same);
-        values.retain(|it| args.with_modes && used.contains_key(it.point));
-        values.extend(&changes);
-        // Those that move machinery are in the first write, and so in one.
-        values.sort_by_key(|it| !effects.contains_key(it.point));
+        let same = if args.with_modes { only(Usage::Setting, catalog, &same) } else { Vec::new() };
         await_allowance(copy).await?;
         // These need the highest role, so a token that lacks it has changed nothing.
         formulas::write(line, &formulas).await?;
-        if !values.is_empty() || programs.len() > 1 {
-            retained::write(copy, &programs, true).await?;
-        }
-        let (first, rest) = values.split_at(values.len().min(MAX_BATCH));
-        saved = write(line, first).await?;
-        retained::write(copy, &programs, false).await?;
-        for more in rest.chunks(MAX_BATCH) {
-            await_allowance(copy).await?;
-            saved &= write(line, more).await?;
-        }
+        saved =
+            write_in_turns((line, copy), backup, programs, (&same, &mut changes), &effects).await?;
+        stopped = retained::stopped(copy, &retained).await;
         // What a survivor has already may be on its disk alone.
         saved &= !changes.is_empty() || state != State::Survivor;
         ensure!(
@@ -201,9 +191,58 @@ async fn give<'a>(
         );
     }
     let formulas = formulas.iter().map(|it| format!("{} of {}-{}", it.name, it.unit, it.recipe));
-    let (formulas, retained) = (formulas.collect(), programs.into_iter().map(|it| it.program));
-    let retained = retained.collect();
-    Ok(Restored { changes, left_out, saved, formulas, retained, lacking_batches })
+    let formulas = formulas.collect();
+    Ok(Restored { changes, left_out, saved, formulas, retained, stopped, lacking_batches })
+}
+
+/// Writes the programs' values and the `changes`, to which it adds any of the `same` that no longer is. Returns whether all is saved.
+async fn write_in_turns<'a>(
+    (line, copy): (&LineClient, &CopyClient),
+    backup: &Backup,
+    programs: Vec<retained::Program>,
+    (same, changes): (&[Change<'a>], &mut Vec<Change<'a>>),
+    effects: &BTreeMap<&str, String>,
+) -> Result<bool> {
+    let turns = retained::in_turns(programs, changes.iter().map(|it| it.point));
+    let (mut due, mut saved) = (std::mem::take(changes), true);
+    for turn in turns {
+        // Until it waits, a program or a person may yet change a point that was found to be the same.
+        let is_used = |point: &&str| turn.iter().any(|it| it.uses(point));
+        let doubted = Vec::from_iter(same.iter().map(|it| it.point).filter(is_used));
+        if !due.is_empty() || !doubted.is_empty() || turn.len() > 1 {
+            retained::write(copy, &turn, true).await?;
+        }
+        if !doubted.is_empty() {
+            let present = crate::points::read(copy, &doubted).await;
+            let present = present.context("programs may have stopped: run it again")?;
+            due.extend(compare(backup, &doubted, &present).1);
+        }
+        changes.extend(&due);
+        // Those that move machinery are in the first write, and so in one.
+        due.sort_by_key(|it| !effects.contains_key(it.point));
+        let (first, rest) = due.split_at(due.len().min(MAX_BATCH));
+        saved &= write(line, first).await?;
+        retained::write(copy, &turn, false).await?;
+        for more in rest.chunks(MAX_BATCH) {
+            await_allowance(copy).await?;
+            saved &= write(line, more).await?;
+        }
+        due.clear();
+    }
+    Ok(saved)
+}
+
+/// The points that have the backup's value, and those that differ.
+fn compare<'a>(
+    backup: &Backup,
+    names: &[&'a str],
+    present: &Readings,
+) -> (Vec<Change<'a>>, Vec<Change<'a>>) {
+    let change = |&point: &&'a str| {
+        let (to, reading) = (backup.points[point], present.points.get(point));
+        Change { point, from: reading.and_then(|it| replaced_by(to, it, present.state)), to }
+    };
+    names.iter().map(change).partition(|it| it.from == Some(it.to))
 }
 
 /// The value in use, unless that is `value` already and only an override, which a majority can save.
@@ -239,7 +278,8 @@ fn allow_for_a_survivor(
 }
 
 fn describe(backup: &Backup, restored: &Restored, dry_run: bool) -> String {
-    let Restored { changes, left_out, saved, formulas, retained, lacking_batches } = restored;
+    let Restored { changes, left_out, saved, formulas, retained, stopped, lacking_batches } =
+        restored;
     let outcome = match (dry_run, saved) {
         (true, _) => "would change",
         (false, true) => "restored and saved",
@@ -270,6 +310,10 @@ fn describe(backup: &Backup, restored: &Restored, dry_run: bool) -> String {
     }
     if !retained.is_empty() {
         text += &format!("\nThe retained values of {} {verb} restored.", retained.join(", "));
+    }
+    if !stopped.is_empty() {
+        text +=
+            &format!("\nThese programs are STOPPED: {}. See `baton alarms`.", stopped.join(", "));
     }
     if let Some(newest) = lacking_batches.first() {
         text += &format!(

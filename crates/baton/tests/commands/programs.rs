@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Once;
 
 use baton_audit::LogEvent;
 use serde_json::Value;
@@ -248,6 +249,38 @@ fn retained_values_come_back_from_a_backup_in_a_running_line_and_in_a_new_one() 
     let plant = Plant::run_until(new, "degraded");
     backs_up(&plant.site, "third.json", "70.5");
     shows_the_backups(&plant.site);
+}
+
+#[test]
+fn a_restore_lists_a_programs_point_that_is_written_while_it_runs() {
+    let site = Site::new();
+    let program = "PROGRAM P VAR_EXTERNAL SP : REAL; END_VAR VAR RETAIN Scans : DINT; END_VAR
+        IF SP > 0.0 THEN Scans := Scans + 1; END_IF; END_PROGRAM";
+    fs::write(site.path("p.st"), program).unwrap();
+    let units = format!("{LINE}programs = [{{ name = 'P', file = 'p.st' }}]");
+    site.init_units(&["a", "b", "c"], &units);
+    let plant = Plant::run(site);
+    let site = &plant.site;
+    site.ok("backup all.json");
+    let mut backup: Value =
+        serde_json::from_slice(&fs::read(site.path("all.json")).unwrap()).unwrap();
+    backup["retained"]["T-P"]["variables"]["Scans"] = "-5".into();
+    fs::write(site.path("all.json"), backup.to_string()).unwrap();
+    // The points have been compared by the time that it asks for the program.
+    let (operator, once) = (plant.client("a"), Once::new());
+    plant.relay(move |request| {
+        if request.is("GET /v1/programs/T-P") {
+            let write = || block_on(operator.write(&[("T-SP", 80.0)])).map_err(|it| it.to_string());
+            once.call_once(|| drop(eventually(write)));
+        }
+        request.pass();
+    });
+    let report = site.json("restore all.json --plant relayed --with-modes --with-retained");
+    assert_eq!(
+        report["changes"],
+        serde_json::json!([{ "point": "T-SP", "from": 80.0, "to": 60.0 }])
+    );
+    assert_eq!(site.value("T-SP"), 60.0);
 }
 
 #[test]
