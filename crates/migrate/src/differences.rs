@@ -27,6 +27,8 @@ pub struct Differences {
     /// For a person, one to a line.
     pub shown: Vec<String>,
     dropped: Vec<Dropped>,
+    /// The recipes' parameters that get another amount. Only a running line can give that to the next batch.
+    revised: Vec<String>,
 }
 
 impl Differences {
@@ -44,6 +46,10 @@ impl Differences {
                 && let Err(misfit) = line.catalog.domain(point).admit(value)
             {
                 refused.push(format!("has no room for the saved {name} = {value}, which {misfit}"));
+            } else if let Some(point) = point.filter(|_| self.revised.iter().any(|it| it == name))
+                && line.catalog.initial(point) != value
+            {
+                refused.push(format!("would leave the next batch the saved {name} = {value}"));
             }
         }
         refused.extend(self.dropped.iter().filter_map(|it| it.loses_retained(line, state)));
@@ -54,6 +60,7 @@ impl Differences {
 pub fn differences((old_text, old_sources): Files, (text, sources): Files) -> Result<Differences> {
     let (old, new) = (with_parameters(entries(old_text)), with_parameters(entries(text)));
     let (mut shown, mut refused, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
+    let mut revised = Vec::new();
     for (entry @ (kind, tag), was) in &old {
         let (name, is_rewritten) = (format!("{kind} {tag}"), REWRITTEN_KINDS.contains(&&**kind));
         let name = name.trim_end();
@@ -71,6 +78,9 @@ pub fn differences((old_text, old_sources): Files, (text, sources): Files) -> Re
             if kind == "phase" { &mut shown } else { &mut refused }.push(format!("removes {name}"));
             continue;
         };
+        if kind == "parameter" && was.get("initial") != now.get("initial") {
+            revised.push(tag.to_string());
+        }
         for (key, before) in was.iter() {
             match now.get(key) {
                 Some(after) if after == before => {}
@@ -98,7 +108,7 @@ pub fn differences((old_text, old_sources): Files, (text, sources): Files) -> Re
         }
     }
     refused.dedup();
-    refuse(&refused).map(|()| Differences { shown, dropped })
+    refuse(&refused).map(|()| Differences { shown, dropped, revised })
 }
 
 fn refuse(reasons: &[String]) -> Result<()> {
@@ -197,7 +207,10 @@ mod tests {
         gateways = ['g1']
         points = [{ name = 'SP', span = [0, 100] }]
         actuators = [{ name = 'V', safe = 0 }]
-        programs = [{ name = 'P', file = 'p.st' }]";
+        programs = [{ name = 'P', file = 'p.st' }]
+        phases = [{ name = 'FILL', file = 'f.st' }]
+        recipes = [{ name = 'R', steps = [{ name = 'FILL', with = { Amount = 'Kg' } }], parameters = [{ name = 'Kg', span = [0, 500], initial = 120 }] }]";
+    const PHASE: &str = "PROGRAM FILL VAR_INPUT Amount : REAL; END_VAR Done := TRUE; END_PROGRAM";
     const SOURCE: &str = "TYPE Feed : (Water, Acid); END_TYPE PROGRAM P
         VAR_INPUT Steam : REAL; Unwritten : REAL; Choice : Feed; END_VAR
         VAR RETAIN Count : DINT; END_VAR VAR Plain : DINT; END_VAR END_PROGRAM";
@@ -206,15 +219,16 @@ mod tests {
     fn with_saved_values(edits: &[(&str, &str)]) -> Result<Vec<String>> {
         let edit =
             |text: &str| edits.iter().fold(text.to_owned(), |all, it| all.replace(it.0, it.1));
-        let (text, sources) = (edit(RUNNING), [(edit("p.st"), edit(SOURCE))].into());
+        let (text, sources) =
+            (edit(RUNNING), [(edit("p.st"), edit(SOURCE)), ("f.st".into(), PHASE.into())].into());
         let line = Line::parse_with("", &text, &sources).unwrap();
         let cell = baton_log::Cell { version: Version(0, 0, 0, 1), value: 20.0 };
-        let saved = ["T-SP", "T-P.Steam", "T-P.Gone"].map(|name| (name.into(), cell));
+        let saved = ["T-SP", "T-P.Steam", "T-P.Gone", "T-R.Kg"].map(|name| (name.into(), cell));
         let origin = (0, baton_control::Origin::Own);
         let retained = baton_control::RetainedValues::default();
         let retained = retained.restored(&line.programs[0], origin, &BTreeMap::new(), 0).unwrap();
         let state = State::first(line.roster(), saved).with_books(&[retained]);
-        let old = [("p.st".into(), SOURCE.into())].into();
+        let old = [("p.st".into(), SOURCE.into()), ("f.st".into(), PHASE.into())].into();
         differences((RUNNING, &old), (&text, &sources))?.against(&line, &state)
     }
 
@@ -227,6 +241,7 @@ mod tests {
             (("Count", "Total"), "drops the retained value of T-P.COUNT"),
             (("(Water, Acid)", "(Acid, Water)"), "takes the number 1 from FEED#ACID"),
             (("[0, 100]", "[0, 10]"), "has no room for the saved T-SP = 20"),
+            (("initial = 120", "initial = 60"), "the next batch the saved T-R.Kg = 20"),
         ] {
             for edits in [&[edit][..], &[edit, ("p.st", "q.st")]] {
                 let error = with_saved_values(edits).unwrap_err().to_string();
@@ -235,6 +250,7 @@ mod tests {
         }
         with_saved_values(&[("Unwritten", "Other"), ("Plain", "Simple"), ("p.st", "q.st")])
             .unwrap();
+        with_saved_values(&[("initial = 120", "initial = 20")]).unwrap();
     }
 
     #[test]
