@@ -276,14 +276,19 @@ impl Running {
     /// The same for the files alone.
     fn write_text(&self, dir: &Path) -> Result<LineFile> {
         let file = LineFile::of(self.revision.line()?, self.revision.text().into());
-        self.write_files(dir, &Manifest::load(dir)?, &file).map(|()| file)
+        self.write_files(dir, &Manifest::load(dir)?, &file).map(|_| file)
     }
 
     /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
-    pub fn write_files(&self, dir: &Path, manifest: &Manifest, file: &LineFile) -> Result<()> {
+    pub fn write_files(
+        &self,
+        dir: &Path,
+        manifest: &Manifest,
+        file: &LineFile,
+    ) -> Result<Vec<PathBuf>> {
         match self.newest.as_ref().zip(self.signed.as_ref()) {
             Some(newest) => write_files(dir, manifest, newest, file),
-            None => Sent::of(dir, &file.line.name).forget(),
+            None => Sent::of(dir, &file.line.name).forget().map(|()| Vec::new()),
         }
     }
 }
@@ -391,9 +396,14 @@ impl Proposal {
         manifest: &Manifest,
         file: &LineFile,
         key: &ArbiterKey,
-    ) -> Result<()> {
-        write_files(dir, manifest, (&self.deed, &self.deed.signed(|text| key.sign(text))), file)?;
-        Self::write_machines(dir, manifest, file)
+    ) -> Result<Vec<PathBuf>> {
+        let kept = write_files(
+            dir,
+            manifest,
+            (&self.deed, &self.deed.signed(|text| key.sign(text))),
+            file,
+        )?;
+        Self::write_machines(dir, manifest, file).map(|()| kept)
     }
 }
 
@@ -472,13 +482,14 @@ fn write_file(line_dir: &LineDir, file: &LineFile) -> Result<()> {
     files::write_public(&line_dir.config(), file.text.as_bytes())
 }
 
-/// A file that someone has edited since the plan is left alone.
+/// A file that someone has edited since the plan is left alone. Returns where it has put edits that do not load.
 fn write_files(
     dir: &Path,
     manifest: &Manifest,
     (deed, signed): (&Deed, &Signed),
     file: &LineFile,
-) -> Result<()> {
+) -> Result<Vec<PathBuf>> {
+    let mut kept = Vec::new();
     for line_dir in
         dirs_of(dir, manifest, &file.line.name).into_iter().filter(|it| it.path().exists())
     {
@@ -491,7 +502,10 @@ fn write_files(
         let is_stale = match found {
             Ok(it) => deed.supersedes(it.digest()) && !it.has_files(&file.text, &file.line),
             // A command that was cut short leaves new programs beside the old file, and those may not load together.
-            Err(_) => keep_edits(&line_dir, deed).map(|()| true)?,
+            Err(_) => {
+                kept.extend(keep_edits(&line_dir, deed)?);
+                true
+            }
         };
         if is_stale {
             write_file(&line_dir, file)?;
@@ -504,25 +518,27 @@ fn write_files(
             .save(signed)
             .context("cannot tell the arbiter of the revision")?;
     }
-    Sent::of(dir, &file.line.name).forget()
+    Sent::of(dir, &file.line.name).forget().map(|()| kept)
 }
 
 /// Copies aside each file that a deed would overwrite, and that is neither its own nor that of the revision before.
-fn keep_edits(line_dir: &LineDir, deed: &Deed) -> Result<()> {
+fn keep_edits(line_dir: &LineDir, deed: &Deed) -> Result<Vec<PathBuf>> {
     let files_of = |revision: &Revision, dir: &LineDir| {
         let sources = revision.sources().iter();
         let sources = sources.map(|(name, text)| (dir.path().join(name), text.clone()));
         Vec::from_iter(sources.chain([(dir.config(), revision.text().to_owned())]))
     };
     let (new, old) = (files_of(&deed.revision, line_dir), files_of(&deed.replaces, line_dir));
-    let aside = unapplied(line_dir, deed.revision.number());
+    let (aside, mut kept) = (unapplied(line_dir, deed.revision.number()), Vec::new());
     for (path, _) in new.iter().filter(|(path, _)| path.exists()) {
         let found = fs::read(path)?;
         if !new.iter().chain(&old).any(|(at, text)| at == path && text.as_bytes() == found) {
-            files::write_public(&aside.path().join(path.strip_prefix(line_dir.path())?), &found)?;
+            let place = aside.path().join(path.strip_prefix(line_dir.path())?);
+            files::write_public(&place, &found)?;
+            kept.push(place);
         }
     }
-    Ok(())
+    Ok(kept)
 }
 
 /// A new folder for the edits that a revision overwrites.

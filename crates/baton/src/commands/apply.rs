@@ -197,13 +197,16 @@ pub async fn change(
 }
 
 fn keep_drafts(name: &str, proposal: &Proposal) -> Result<()> {
-    for kept in proposal.keep_drafts()? {
+    proposal.keep_drafts().map(|kept| tell_of_drafts(name, &kept))
+}
+
+fn tell_of_drafts(name: &str, drafts: &[PathBuf]) {
+    for kept in drafts {
         print::warning(format!(
             "{name}: this replaces an edit that was never applied, which is kept as {}",
             kept.display()
         ));
     }
-    Ok(())
 }
 
 impl Author {

@@ -9,7 +9,7 @@ use baton_admin::manifest::Manifest;
 use tokio::time::sleep;
 
 use super::watch::Shown;
-use super::{Job, Outcome, Work, keep_drafts};
+use super::{Job, Outcome, Work, keep_drafts, tell_of_drafts};
 use crate::print::{self, Format};
 use crate::side_by_side;
 
@@ -97,13 +97,17 @@ impl Rollout<'_> {
                 keep_drafts(name, proposal)?;
                 proposal.apply(self.dir, line, &self.key, self.are_isolated).await?;
                 print::remark(format!("{name}: revision {number} is saved"));
-                proposal.write_files(self.dir, self.manifest, file, &self.key)
+                let kept = proposal.write_files(self.dir, self.manifest, file, &self.key);
+                kept.map(|kept| tell_of_drafts(name, &kept))
             }
             Work::Finish(running) => {
                 running.check_lists_may_follow(self.dir, line, self.are_isolated).await?;
                 match running.write_files(self.dir, self.manifest, file) {
-                    Ok(()) => running.follow(self.dir, name).await.map(drop),
-                    failed => failed,
+                    Ok(kept) => {
+                        tell_of_drafts(name, &kept);
+                        running.follow(self.dir, name).await.map(drop)
+                    }
+                    Err(error) => Err(error),
                 }
             }
         };

@@ -10,7 +10,7 @@ use baton_admin::init::{LineFile, is_split};
 use baton_admin::manifest::Manifest;
 use futures_util::future::try_join_all;
 
-use super::{Job, Manner, Outcome, Work, keep_drafts, plans};
+use super::{Job, Manner, Outcome, Work, keep_drafts, plans, tell_of_drafts};
 use crate::print;
 
 pub async fn change(
@@ -50,7 +50,7 @@ pub async fn change(
         let Work::Apply(proposal) = work else { unreachable!("each has a proposal") };
         proposal.take_devices(dir, &author, manner.isolated).await?;
         keep_drafts(line.name(), proposal)?;
-        proposal.write_files(dir, manifest, file, &key)?;
+        tell_of_drafts(line.name(), &proposal.write_files(dir, manifest, file, &key)?);
         let first = if is_split(dir) { " Copy the shares to their hosts first." } else { "" };
         let (name, number) = (line.name(), proposal.number());
         _ = outcome.set(Outcome { number, is_finished: true });

@@ -60,7 +60,9 @@ fn a_repeat_rewrites_files_that_do_not_load_and_keeps_only_an_edit_aside() {
     assert!(!site.path(&aside).exists());
 
     fs::write(site.path(&own), "half an edit").unwrap();
-    site.ok(APPLY);
+    let output = site.output(APPLY);
+    let warnings = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && warnings.contains("unapplied.2/line.toml"), "{warnings}");
     assert_eq!(skid.text(&own), skid.text("line.toml"));
     assert_eq!(skid.text(&format!("{aside}/line.toml")), "half an edit");
 }
