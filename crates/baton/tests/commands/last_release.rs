@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use baton_admin::supervisor::Supervisor;
-use serde_json::Value;
+use baton_api::client::Method;
+use serde_json::{Value, json};
 
 use crate::guide;
-use crate::harness::{Plant, Site, copy_tree, eventually, text};
+use crate::harness::{Plant, Site, block_on, copy_tree, eventually, text};
 
 const RELEASE_0_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/8d373c71");
 const RELEASE_0_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/4b37983d");
@@ -66,10 +67,33 @@ fn copy_kettle(site: &Site, from: &Path, to: &str) {
     fs::write(file, kettle + "\n[history]\n").unwrap();
 }
 
-fn first_good_sample(printed: String) -> Result<Value, String> {
-    let samples =
-        serde_json::from_str::<Value>(&printed).unwrap_or_default()["points"]["K1-WEIGHT"].take();
-    samples.as_array().and_then(|it| it.iter().find(|it| it[2] == "good").cloned()).ok_or(printed)
+/// Of the kettle's weight, as this copy has them. There is at least one.
+fn good_samples(plant: &Plant, copy: &str) -> Vec<Value> {
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let hour = [now_ms - 3_600_000, now_ms + 3_600_000];
+    let request = json!({ "points": ["K1-WEIGHT"], "from_ms": hour[0], "to_ms": hour[1] });
+    eventually(|| {
+        let answer = block_on(plant.client(copy).call(Method::POST, "/v1/history", &request));
+        let answer: Value = answer.map_err(|it| it.to_string())?;
+        let samples = answer["points"]["K1-WEIGHT"].as_array().into_iter().flatten();
+        let good = Vec::from_iter(samples.filter(|it| it[2] == "good").cloned());
+        if good.is_empty() { Err(answer.to_string()) } else { Ok(good) }
+    })
+}
+
+fn histories(plant: &Plant) -> [Vec<Value>; 3] {
+    ["a", "b", "c"].map(|copy| good_samples(plant, copy))
+}
+
+/// Each history samples a sensor by itself, and may take another's sample of a second that it saw less well.
+#[track_caller]
+fn assert_begin_as(before: &[Vec<Value>; 3], after: &[Vec<Value>; 3]) {
+    let begun_by = before.iter().filter_map(|had| had[0][0].as_u64()).max();
+    for has in after {
+        let is_as_early = has[0][0].as_u64() <= begun_by;
+        let was_recorded = before.iter().flatten().any(|it| *it == has[0]);
+        assert!(is_as_early && was_recorded, "{} is not the first of {before:?}", has[0]);
+    }
 }
 
 #[track_caller]
@@ -104,8 +128,7 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
     old(site, "set K1-UF.SecondUrea=77").unwrap();
     old(site, "force set K1-PH 7.5 --for 1h").unwrap();
     old(site, "backup old.json").unwrap();
-    let history = "history K1-WEIGHT --since 1h --json";
-    let sample = eventually(|| first_good_sample(old(site, history)?));
+    let past = histories(&plant);
     let [batch, records] = ["batch record --csv", "records"].map(|it| old(site, it).unwrap());
     assert!(records.contains("333") && records.contains("K1-PH"), "{records}");
     stop(&plant);
@@ -122,7 +145,7 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
         String::from_iter(batch.lines().zip(lots).map(|(row, lot)| format!("{row},{lot}\n")));
     assert_has_every_line_of(&batch, &site.ok("batch record --csv"));
     assert_has_every_line_of(&records, &site.ok("records"));
-    assert_eq!(eventually(|| first_good_sample(text(site.output(history).stdout))), sample);
+    assert_begin_as(&past, &histories(&plant));
     // The last batch has used up its amount, and one that was written for the next still stands.
     eventually(|| {
         let amounts = ["K1-UF.Urea", "K1-UF.SecondUrea"].map(|it| site.value(it));
@@ -182,8 +205,7 @@ fn a_plant_of_0_4_that_was_stopped_in_a_batch_has_all_that_it_had() {
         let most = backup_in("old.json")["retained"]["T-P"]["variables"]["Most"].take();
         if most == "70" || most == "70.0" { Ok(()) } else { Err(most.to_string()) }
     });
-    let history = "history K1-WEIGHT --since 1h --json";
-    let sample = eventually(|| first_good_sample(old(site, history)?));
+    let past = histories(&plant);
     let records = old(site, "records").unwrap();
     stop(&plant);
 
@@ -192,7 +214,7 @@ fn a_plant_of_0_4_that_was_stopped_in_a_batch_has_all_that_it_had() {
     assert!(old(site, "copy plant/lines/kettle/a").is_err());
     start_new(&plant);
     assert_has_every_line_of(&records, &site.ok("records"));
-    assert_eq!(eventually(|| first_good_sample(text(site.output(history).stdout))), sample);
+    assert_begin_as(&past, &histories(&plant));
     assert_eq!(site.value("T-P.Now"), 20.0);
     site.wait_for_row("get T-P.Most", &["70"]);
     site.wait_for_row("batch status", &["L-2", "held"]);
