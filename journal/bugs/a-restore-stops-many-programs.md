@@ -12,4 +12,4 @@
 
 **Cost.** That restore of 250 programs took 42 s on a busy machine, for 17 s in turns of 16.
 
-**What is left.** On slow disks, programs that all use changed points (over about 60, with syncs of 30 ms) still outlast their wait. They go to rest, and the restore names them. One entry of the log for all their values would end that.
+**What is left.** On slow disks, programs that all use changed points still outlast their wait. With 250 that read one changed point, and syncs of 30 ms, all stopped. At that rate about 60 would fit. They go to rest, and the restore names them. One entry of the log for all their values would end that.
