@@ -1,9 +1,15 @@
 # A planned switch trips a restarted pump
 
-**Open. Found by** an outside test, in about one switch of 85.
+**Found by** an outside test, in about one switch of 85. Once [a real writer reported its starts](a-held-valve-that-fails-open-restarts-unasked.md), it was one in 15.
 
-**How it shows.** A rack shows writes 0.5 s late. A pump is stopped and started again, with one switch just after the stop and another just after the start. The new writer stops it.
+**How it showed.** A rack showed writes 0.5 s late, and three pumps were started and stopped every second or so. A switch came just after a start, and the new writer stopped that pump.
 
-**The likely cause,** read from one run's times and not confirmed. The first new writer still reads the pump as on, and writes the stop again. Its partner's stop then shows within 150 ms, and passes for its own. So it tells the holder that the rack shows writes at once, and the next switch does not wait for the start to show.
+**Cause.** The holder waits for a start to show, but for no longer than 1.3 s after the last command that counted as written. None counts while any stop has yet to show. So stops that followed each other used the wait up before the start was made.
 
-**A fix to try.** In `knowledge/lag.rs`, learn that a device is prompt only from a write that is made over a second after the outputs were taken over.
+**Fix.** The wait, and a rack's time without food, count from the last command that was obeyed.
+
+**A wrong guess.** From one run's times we took it that a partner's stop had passed for a prompt answer to the new writer's own. That was mended, and the bug showed in 8 runs of 8. Printing the holder's verdicts showed the cause in one.
+
+**Test.** `outputs.rs`, `a_start_is_waited_for_though_earlier_stops_have_kept_every_command_from_counting_as_written`.
+
+**Cost.** None beyond the wait that the guide gives.

@@ -617,6 +617,9 @@ impl Driver {
         };
         pair.partner(from).watch.hear_receipt(now.local, now.local - took, report.quote.stamp);
         let obeyed = report.pair.and_then(|it| it.obeyed).map(|it| it.state);
+        if let Some(state) = obeyed {
+            pair.outputs.note_obeyed(now.local, state);
+        }
         if let Some(state) = report.pair.and_then(|it| it.written) {
             pair.outputs.note_written(now.local, state, &self.line.timing);
         }

@@ -28,6 +28,8 @@ pub(super) struct Outputs {
     /// When we last heard of a finished write.
     written_at: Option<LocalTime>,
     written: Option<StateId>,
+    /// The last command that a writer has obeyed, and when we heard. None counts as written while a stop has yet to show.
+    obeyed: Option<(StateId, LocalTime)>,
     /// When an earlier holder's last command was written. We know nothing of those before it.
     inherited_at: Option<LocalTime>,
     /// The positions that were out of the writer's reach at its last scan. No earlier holder's command moved those.
@@ -187,6 +189,17 @@ impl Outputs {
         while self.sent.pop_front_if(is_old).is_some() {}
     }
 
+    pub fn note_obeyed(&mut self, now: LocalTime, id: StateId) {
+        if self.obeyed.is_none_or(|(last, _)| last < id) && self.sent.iter().any(|it| it.id == id) {
+            self.obeyed = Some((id, now));
+        }
+    }
+
+    /// When the devices last had a command, if any is known to have been written.
+    fn commanded_at(&self) -> Option<LocalTime> {
+        Some(self.written_at?).max(self.obeyed.map(|(_, at)| at))
+    }
+
     pub fn note_dosing(&mut self, at: LocalTime) {
         self.dosed_at = self.dosed_at.max(Some(at));
     }
@@ -234,7 +247,7 @@ impl Outputs {
         look: &Look<'_>,
         timing: &Timing,
     ) -> bool {
-        if self.written_at.is_none_or(|at| now - at >= SHOWN_WITHIN + timing.cycle * 3) {
+        if self.commanded_at().is_none_or(|at| now - at >= SHOWN_WITHIN + timing.cycle * 3) {
             return false;
         }
         let mut motors = look.stops.iter().enumerate().filter(|(_, stop)| stop.is_a_motors);
@@ -271,7 +284,7 @@ impl Outputs {
         look: &Look<'_>,
         timing: &Timing,
     ) -> bool {
-        if self.written_at.is_none_or(|at| now - at >= rack.watchdog) {
+        if self.commanded_at().is_none_or(|at| now - at >= rack.watchdog) {
             return true;
         }
         let mut has_moved = false;
@@ -527,6 +540,23 @@ mod tests {
         };
         let cases = [(false, 1), (false, 3), (true, 11), (true, 13)];
         assert_eq!(cases.map(may_hide), [true, false, true, false]);
+    }
+
+    #[test]
+    fn a_start_is_waited_for_though_earlier_stops_have_kept_every_command_from_counting_as_written()
+    {
+        let (mut outputs, timing) = (moved(0, 80.0), baton_model::example(3).timing);
+        for cycle in 1..=20 {
+            outputs
+                .note_sent(id(cycle), window(cycle), || vec![if cycle < 20 { 80.0 } else { 10.0 }]);
+            outputs.note_obeyed(at(cycle), id(cycle));
+        }
+        let stops = [Stop { at: 80.0, between_doses: None, may_lag: true, is_a_motors: true }];
+        let found = Readback { outputs: vec![80.0], safe: Vec::new(), latches: None };
+        let may_hide = |cycle| {
+            outputs.may_hide_a_stop(at(cycle), &found, &look(cycle, &stops, &[rack(0)]), &timing)
+        };
+        assert_eq!([21, 32, 33].map(may_hide), [true, true, false]);
     }
 
     #[test]
