@@ -179,6 +179,15 @@ const ATTEMPTS: usize = 20;
 #[test]
 fn a_handover_that_has_waited_in_a_paused_copys_socket_is_not_made_after_its_deadline() {
     let plant = &Plant::start("");
+    // On a busy host b may also take the line from a late holder, so its holding shows nothing.
+    let handovers_to_b = || {
+        let metrics =
+            eventually(|| block_on(plant.client("b").metrics()).map_err(|it| it.to_string()));
+        let count = |line: &str| {
+            line.strip_prefix(r#"baton_elections_total{cause="handover"} "#)?.parse::<u32>().ok()
+        };
+        metrics.lines().find_map(count).unwrap_or_default()
+    };
     for _ in 0..ATTEMPTS {
         plant.site.wait_for_health("healthy");
         insist(plant, "a", (HANDOVER, "a"), "");
@@ -187,8 +196,13 @@ fn a_handover_that_has_waited_in_a_paused_copys_socket_is_not_made_after_its_dea
         assert!(!answer.starts_with("HTTP/1.1 200"), "{answer}");
         plant.supervisor.resume(&id("b")).unwrap();
         thread::sleep(Duration::from_secs(2));
-        assert_ne!(plant.site.status()["holder"], "b", "it was made after its deadline");
+        assert_eq!(handovers_to_b(), 0, "it was made after its deadline");
     }
+    eventually(|| {
+        insist(plant, "a", (HANDOVER, "a"), "");
+        insist(plant, "a", (HANDOVER, "b"), "");
+        (handovers_to_b() > 0).then_some(()).ok_or("a timely handover to be counted".into())
+    });
 }
 
 #[test]
