@@ -255,7 +255,7 @@ impl Link {
         let (length, Flags { port, is_alone, wants_both }) = (datagram.len(), Flags::of(datagram));
         let opened = self.open(now, network, datagram, outbox)?;
         let is_first = !matches!(opened, Opened::Twin);
-        self.silences[port as usize].hear(now, network, length, is_first);
+        self.silences[port as usize].hear(now, network, length, is_alone, is_first);
         if is_alone {
             self.silences[port as usize].hear_turn(now, network);
         }

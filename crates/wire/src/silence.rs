@@ -52,11 +52,19 @@ struct Missed {
 
 impl Silence {
     /// `network` has brought an authentic datagram, which it had not brought before.
-    pub fn hear(&mut self, now: LocalTime, network: Network, length: usize, is_first: bool) {
+    /// One that `is_alone` was not sent on the other, so it tries neither at full length.
+    pub fn hear(
+        &mut self,
+        now: LocalTime,
+        network: Network,
+        length: usize,
+        is_alone: bool,
+        is_first: bool,
+    ) {
         // A network that has brought nothing at all has not been tried at full length.
         if self.of_all.network(now, STALE_AFTER).is_some() {
             self.of_full = Misses::default();
-        } else if length >= NEARLY_FULL {
+        } else if length >= NEARLY_FULL && !is_alone {
             self.of_full.hear(now, network, is_first);
         }
         self.of_all.hear(now, network, is_first);
@@ -118,5 +126,21 @@ impl Misses {
                 count >= FEWEST_MISSED && last - first >= SILENT_AFTER && now - last < stale_after
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_datagrams_that_took_their_turn_on_one_network_do_not_count_against_the_other() {
+        let mut silence = Silence::default();
+        for cycle in 0..50 {
+            let now = LocalTime::default() + Duration::from_millis(100) * cycle;
+            silence.hear(now, Network::First, NEARLY_FULL, true, true);
+            silence.hear(now, Network::Second, 100, true, true);
+            assert_eq!(silence.network(now), None);
+        }
     }
 }
