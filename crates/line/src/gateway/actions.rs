@@ -21,6 +21,10 @@ pub(super) struct Question {
 impl Gateway {
     /// The log of earlier lives shows these actions.
     pub fn handle_logged_actions(&mut self, now: Now, logged: LoggedActions) {
+        if logged.has_new_gap() || logged.each.iter().any(|it| !it.outcome.is_final()) {
+            let moves = self.actuators.presume_a_dose();
+            self.retreat(now.local, moves);
+        }
         if logged.has_new_gap() {
             self.gate.handle_interruption();
         }

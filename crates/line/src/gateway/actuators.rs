@@ -101,11 +101,7 @@ impl Actuators {
                 .flat_map(|it| it.points())
                 .any(|it| !inputs.contains(it)),
             safe: config.safe,
-            commanded: match config.safe {
-                Some(safe) if config.actions && (found - config.rest).abs() > ROUNDING => safe,
-                _ if config.actions => config.rest,
-                _ => found,
-            },
+            commanded: if config.actions { place_at_a_start(config, found) } else { found },
             is_presumed: config.actions && config.safe.is_some_and(|safe| safe != config.rest),
             commanded_at: now,
             is_unchecked: false,
@@ -145,6 +141,20 @@ impl Actuators {
         let dosed =
             self.each.iter().enumerate().filter(|(_, it)| it.takes_actions && !may_be_at_rest(it));
         dosed.map(|(position, it)| (position, it.commanded)).collect()
+    }
+
+    /// An earlier life may have left a dose open, which a slow device may have yet to show. Returns the moves that the first lacked.
+    pub fn presume_a_dose(&mut self) -> Vec<(usize, f32)> {
+        let mut moves = Vec::new();
+        for (position, actuator) in self.each.iter_mut().enumerate() {
+            if let Some(safe) = actuator.safe
+                && std::mem::take(&mut actuator.is_presumed)
+            {
+                actuator.commanded = safe;
+                moves.push((position, safe));
+            }
+        }
+        moves
     }
 
     /// Earlier lives have used up so much of the wait for a command.
@@ -479,6 +489,14 @@ impl Actuators {
         let mut guarded = found.iter().filter_map(|it| Some((it, self.each[it.position].safe?)));
         guarded.clone().any(|(it, _)| it.has_moved && !self.each[it.position].is_added)
             && guarded.all(|(found, safe)| stands_safe(found.value, safe))
+    }
+}
+
+/// Where an actuator that takes actions belongs when its gateway starts.
+fn place_at_a_start(config: &baton_model::Actuator, found: f32) -> f32 {
+    match config.safe {
+        Some(safe) if (found - config.rest).abs() > ROUNDING => safe,
+        _ => config.rest,
     }
 }
 

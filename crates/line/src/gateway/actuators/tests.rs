@@ -226,3 +226,13 @@ fn a_restart_moves_a_valve_that_fails_open_only_if_it_is_found_away_from_its_res
         assert_eq!(actuators.find(at(100), &[valve(50.0, true)[0], vent]), moves, "{found}");
     }
 }
+
+#[test]
+fn a_restart_in_a_dose_believes_no_reading_of_such_a_valve_at_rest() {
+    let mut line = baton_model::example(3);
+    line.actuators[1].safe = Some(100.0);
+    let mut actuators = Actuators::new(&line, GatewayId(0), &[0.0, 0.0], at(0));
+    assert_eq!(actuators.presume_a_dose(), [(1, 100.0)]);
+    let vent = Found { position: 1, ..valve(0.0, true)[0] };
+    assert_eq!(actuators.find(at(100), &[valve(50.0, true)[0], vent]), [(1, 100.0)]);
+}
