@@ -341,6 +341,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A failed start lies in wait for the majority](a-failed-start-lies-in-wait-for-the-majority.md)
 - [A short outage refuses writes as overload](a-short-outage-refuses-writes-as-overload.md)
 - [A copy that has just been healed takes an order's repeat for new](a-healed-copy-takes-a-repeat-for-new.md)
+- [A repeat missed a stop of the same tick](a-repeat-misses-a-stop-of-the-same-tick.md)
+- [A survivor ignored a repeat's age](a-survivor-ignores-a-repeats-age.md)
 
 ### An epoch falls, or output is late
 
@@ -807,6 +809,14 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A batch runs on without its motor](a-batch-runs-on-without-its-motor.md)
 - [A dead rack counted as feeding](a-dead-rack-counts-as-feeding.md)
 - [A running gateway knew no feeds](a-gateway-knew-no-feeds.md)
+- [A migrated batch lost its stirrer](a-migrated-batch-loses-its-stirrer.md)
+- [A phase by hand freed withheld steam](a-phase-by-hand-frees-withheld-steam.md)
+- [A phase by hand wiped a step's setpoint](a-phase-by-hand-wipes-a-steps-setpoint.md)
+- [A resumed phase by hand lost its rate](a-resumed-phase-by-hand-loses-its-rate.md)
+- [A skip opened a valve that holds](a-skip-opens-a-valve-that-holds.md)
+- [A skip reset an earlier step's rate](a-skip-resets-an-earlier-steps-rate.md)
+- [A skip rested another kettle's feed](a-skip-rests-another-kettles-feed.md)
+- [An abort's quench in a plain tank stayed shut](an-aborts-quench-in-a-plain-tank-stays-shut.md)
 
 ### An epoch falls, or output is late
 
@@ -881,6 +891,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [An answer stops the hold's stirrer](an-answer-stops-the-holds-stirrer.md)
 - [A silent rack outfeeds its interval](a-silent-rack-outfeeds-its-interval.md)
 - [A later amount hid a start's own](a-later-amount-hides-a-start.md)
+- [An abort recorded too little of a dose that works through a hold](an-abort-records-a-through-hold-dose-too-low.md)
 
 ## Configuration and revisions
 
@@ -978,6 +989,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A repeated revision of a stopped line could not be rolled back](a-repeated-stopped-apply-cannot-be-rolled-back.md)
 - [A running line was called removed](a-running-line-is-called-removed.md)
 - [`replace` passed over a line that named no host](replace-passes-over-a-line-that-names-no-host.md)
+- [A draft that does not load is put aside without a word](a-broken-draft-is-put-aside-unsaid.md)
 
 ### Security, crashes and hangs
 
@@ -1023,6 +1035,9 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A restore keeps a later amount](a-restore-keeps-a-later-amount.md)
 - [A backup lacks a damaged batch](a-backup-lacks-a-damaged-batch.md)
 - [A restore starts a sequence that nobody ordered](a-restore-starts-a-sequence-that-nobody-ordered.md)
+- [A migration's edit of a recipe keeps the old amount](a-migrations-edit-keeps-the-old-amount.md)
+- [A restore lifts a stop, and does not say so](a-restore-lifts-a-stop-unsaid.md)
+- [A restore stops every program of a large line](a-restore-stops-many-programs.md)
 
 ### An answer is wrong
 
@@ -1417,3 +1432,5 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A test revises under a lost survivor's value](a-test-revises-under-a-lost-survivors-value.md)
 - [Three set-ups race on a busy host](three-set-ups-race-on-a-busy-host.md)
 - [A loop's test looks before the takeover](a-loops-test-looks-before-the-takeover.md)
+- [A test killed a survivor before its record was written](a-test-kills-a-survivor-before-its-record.md)
+- [A test of the migration takes three histories for one](a-test-takes-three-histories-for-one.md)
