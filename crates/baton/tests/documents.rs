@@ -164,8 +164,12 @@ fn names_after(marker: &str, name_in: fn(&str) -> Option<&str>) -> BTreeSet<Stri
 
 #[test]
 fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
-    let tested = names_after("still_fails(", |call| call.split('"').nth(1));
-    assert_eq!(rows_of("docs/known-issues.md"), tested, "the page, and the calls of `still_fails`");
+    let mut tested = names_after("still_fails(", |call| call.split('"').nth(1));
+    for entry in fs::read_dir(root().join("checks/open/tests")).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        tested.extend(name.strip_suffix(".py").map(String::from));
+    }
+    assert_eq!(rows_of("docs/known-issues.md"), tested, "the page, and the tests");
 }
 
 #[test]
