@@ -1434,3 +1434,4 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A loop's test looks before the takeover](a-loops-test-looks-before-the-takeover.md)
 - [A test killed a survivor before its record was written](a-test-kills-a-survivor-before-its-record.md)
 - [A test of the migration takes three histories for one](a-test-takes-three-histories-for-one.md)
+- [Tests that failed on a crowded host](tests-that-failed-on-a-crowded-host.md)

@@ -12,11 +12,16 @@ use crate::harness::{Plant, RECIPE, eventually};
 /// Each watch that the command opens gets the next of these readings. The first copy dies at once,
 /// and the others never have news. Gives the first values and qualities that are printed.
 fn printed(count: usize, readings: &'static [(u8, f64, &str)]) -> Value {
-    printed_if(false, count, readings)
+    printed_if(false, |_| true, count, readings)
 }
 
-/// The same, with events that were all sent at once if the stream `is_held_up`.
-fn printed_if(is_held_up: bool, count: usize, readings: &'static [(u8, f64, &str)]) -> Value {
+/// The same, with events that were all sent at once if the stream `is_held_up`, and only the changes that `matter`.
+fn printed_if(
+    is_held_up: bool,
+    matter: fn(&Value) -> bool,
+    count: usize,
+    readings: &'static [(u8, f64, &str)],
+) -> Value {
     let (plant, opened) = (Plant::start(""), AtomicUsize::new(0));
     plant.relay(move |request| {
         if !request.is("POST /v1/watch") {
@@ -39,17 +44,22 @@ fn printed_if(is_held_up: bool, count: usize, readings: &'static [(u8, f64, &str
         }
     });
     let watch = plant.site.spawn(&format!("watch {RECIPE} --json --plant relayed"));
-    let lines = eventually(|| {
-        Some(watch.printed()).filter(|it| it.matches('\n').count() >= count).ok_or(watch.printed())
-    });
-    let changes = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    changes.take(count).map(|change| json!([change["value"], change["quality"]])).collect()
+    eventually(|| {
+        let printed = watch.printed();
+        let lines = printed.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        let changes = lines.map(|line| serde_json::from_str::<Value>(line).unwrap()).filter(matter);
+        let shown =
+            Vec::from_iter(changes.take(count).map(|it| json!([it["value"], it["quality"]])));
+        if shown.len() == count { Ok(shown.into()) } else { Err(printed) }
+    })
 }
 
 #[test]
 fn a_point_that_returns_to_the_value_which_a_lagging_copy_first_gave_is_shown() {
     let readings = &[(2, 90.0, "good"), (1, 10.0, "good"), (3, 10.0, "good")];
-    assert_eq!(printed(2, readings), json!([[90.0, "good"], [10.0, "good"]]));
+    // A watch that takes a second to open rightly shows its value as stale meanwhile.
+    let shown = printed_if(false, |change| change["quality"] == "good", 2, readings);
+    assert_eq!(shown, json!([[90.0, "good"], [10.0, "good"]]));
 }
 
 #[test]
@@ -60,6 +70,6 @@ fn a_value_turns_stale_while_the_only_copy_in_reach_stays_behind() {
 
 #[test]
 fn a_value_turns_stale_while_the_events_that_arrive_are_old() {
-    let shown = printed_if(true, 2, &[(1, 10.0, "good")]);
+    let shown = printed_if(true, |_| true, 2, &[(1, 10.0, "good")]);
     assert_eq!(shown, json!([[10.0, "good"], [10.0, "stale"]]));
 }
