@@ -290,6 +290,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [The last outside check of 0.4.0](decisions/the-last-outside-check-of-0.4.0.md): six clean records, a start that a revision takes back, a pair that still loses a cycle, and two changed tests that were refused. *Current.*
 - [A witness of the host](decisions/a-witness-of-the-host.md): a test excuses a lost cycle or a takeover only where an urgent thread of its own saw the host stall. *Current.*
 - [What was kept of the speed work after 0.4.0](decisions/what-was-kept-of-the-speed-work.md): in four turns with 0.4.0, it lost fewer cycles and writes with a small machine. *Current.*
+- [Outside tests before and after the first fixes of 0.5.0](decisions/outside-tests-before-and-after-the-fixes.md): 63 finds, of which 16 were regressions, and which replaced tests are weaker. *Current.*
 
 ## Baselines
 
