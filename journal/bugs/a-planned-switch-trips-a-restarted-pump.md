@@ -13,6 +13,6 @@
 **What remains.** A start that is saved while the switch waits is still refused with a trip, about once in 25 such switches. The pump does not run. By reading: the spare has seen the pump's earlier run and its stop, so its link takes the first command for a restart (`take_over`), and does not ask the holder.
 That rule guards a start which the partner made unacknowledged. The holder could lift it where no command with that start went to the partner.
 
-**Test.** `outputs.rs`, `a_start_is_waited_for_though_earlier_stops_have_kept_every_command_from_counting_as_written`.
+**Tests.** The finder's script is in `checks/open`, and `outputs.rs`, `a_start_is_waited_for_though_earlier_stops_have_kept_every_command_from_counting_as_written`.
 
 **Cost.** None beyond the wait that the guide gives.

@@ -8,3 +8,10 @@
 | `a_gateway_that_starts_on_an_old_file_writes_nothing_by_its_map` | Not shown. The heater was shut once, and rose from there. That is right if the restart outlasted the hold, which is likely at that load | **None.** It passed 6 of 6 on a quiet host |
 
 Two of `opc_ua_shares` also failed once at such a load, and were not traced: `a_brief_write_is_made_while_its_client_is_slow_to_take_answers`, and the one of forty viewers.
+
+## A device that stayed silent
+
+In a third run, `a_bad_sensor_a_tripped_motor_and_a_lost_device_raise_alarms_on_a_line_whose_file_has_none` failed, alone of 840. It freezes a pymodbus device for a few seconds, just after a takeover. For the minute after the thaw, its single gateway still called it silent, and logged nothing more.
+
+**It is not traced, and may be the product's.** Single gateways had just been given the timer that resets a connection. The device may also have died, since its output was not kept. It did not recur in 262 runs, 100 of them beside bursts of 120 busy loops.
+A failing test now prints whether each of its other programs still ran, and their last words.

@@ -28,6 +28,7 @@ A second reader compared each with what it replaced. These are **weaker,** and h
 | The log's test of full books | A bound on them all |
 | `shared_machines.rs` | A gap of 400 ms, which went with the short lease |
 | `held_writes.rs` | The address of a recalled request |
+| `watching.rs` | That a watch which falls back shows no needless `stale` |
 | Those with [a witness](a-witness-of-the-host.md) | A stall of any core excuses, and the one return home has no bound in time |
 
 Four outside scripts meet a new refusal in their story or their control: `a-revision-gives-two-steps-one-header`, `a-revision-sends-a-step-into-anothers-tank`, `a-reactor-keeps-a-given-back-tanks-pump` and `a-full-disk-hides-a-revision-from-the-arbiter`.

@@ -211,6 +211,11 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        if thread::panicking() {
+            let printed = fs::read_to_string(&self.output).unwrap_or_default();
+            let last = Vec::from_iter(printed.lines().rev().take(20));
+            eprintln!("--- {:?}, newest first\n{}", self.child.try_wait(), last.join("\n"));
+        }
         drop((self.child.kill(), self.child.wait()));
     }
 }
